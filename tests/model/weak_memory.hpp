@@ -24,6 +24,14 @@ struct OrderingSite {
   int line = 0;
 };
 
+// One of `count` parts of a search. The executions that share their first `depth` choices form a subtree, and the
+// subtrees go to the shards in turn. A shard runs only the first execution of another shard's subtree.
+struct Shard {
+  std::size_t index = 0;
+  std::size_t count = 1;
+  std::size_t depth = 16;
+};
+
 // Enumerates, depth first, the values that a reader's loads can return.
 class WeakMemory {
  public:
@@ -31,6 +39,7 @@ class WeakMemory {
     // A load returns the oldest permitted value by default. At most this many loads of an execution do otherwise.
     std::size_t max_deviation_count = SIZE_MAX;
     std::optional<OrderingSite> weakened_site;  // Its access becomes relaxed, or its fence is removed.
+    Shard shard;
   };
 
   // Memory must reflect the first `begin` steps, all of which happen before the reader starts.
@@ -59,10 +68,19 @@ class WeakMemory {
     is_writer_visible_ = false;
     const Interceptor interceptor(*this);
     read();
+    const Shard& shard = options_.shard;
+    if (subtree_index_ % shard.count == shard.index) {
+      ++execution_count_;
+    } else if (choices_.size() > shard.depth) {
+      choices_.resize(shard.depth);
+    }
     while (!choices_.empty() && ++choices_.back().index == choices_.back().count) choices_.pop_back();
+    if (choices_.size() <= shard.depth) ++subtree_index_;
     return !choices_.empty();
   }
 
+  // Of this shard's subtrees.
+  [[nodiscard]] std::size_t get_execution_count() const { return execution_count_; }
   // Of the last execution.
   [[nodiscard]] std::size_t get_load_count() const { return load_count_; }
 
@@ -175,6 +193,8 @@ class WeakMemory {
   std::unordered_map<const void*, Location> locations_;
   std::vector<Choice> choices_;
   std::vector<std::size_t> candidates_;
+  std::size_t subtree_index_ = 0;
+  std::size_t execution_count_ = 0;
 
   View view_;
   View pending_view_;

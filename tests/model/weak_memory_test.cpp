@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <regex>
 #include <set>
 
@@ -20,8 +21,12 @@ struct WeakRace {
   Race race;
   std::size_t max_deviation_count = kExhaustive;
   bool laps_reader = false;
+  Shard shard;
 
-  friend void PrintTo(const WeakRace& weak_race, std::ostream* stream) { *stream << weak_race.race.name; }
+  friend void PrintTo(const WeakRace& weak_race, std::ostream* stream) {
+    *stream << weak_race.race.name;
+    if (weak_race.shard.count > 1) *stream << "_shard_" << weak_race.shard.index;
+  }
 };
 
 void define_one(TestHost& host) {
@@ -109,6 +114,17 @@ std::vector<WeakRace> list_races() {
   };
 }
 
+// Each shard is a test of its own, so that a long search uses many cores.
+std::vector<WeakRace> list_sharded_races() {
+  const std::map<std::string, std::size_t> shard_counts = {{"entry_overwritten", 2}, {"symbol_changed_filtered", 24}};
+  std::vector<WeakRace> shards;
+  for (WeakRace weak_race : list_races()) {
+    if (shard_counts.contains(weak_race.race.name)) weak_race.shard.count = shard_counts.at(weak_race.race.name);
+    for (; weak_race.shard.index < weak_race.shard.count; ++weak_race.shard.index) shards.push_back(weak_race);
+  }
+  return shards;
+}
+
 struct Exploration {
   std::string violation;
   std::size_t execution_count = 0;
@@ -117,9 +133,10 @@ struct Exploration {
 Exploration explore_race(const WeakRace& weak_race, const std::optional<OrderingSite>& weakened_site) {
   RecordedRace race(weak_race.race);
   race.get_trace().seek(race.get_begin());
-  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(), {weak_race.max_deviation_count, weakened_site});
+  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(),
+                    {weak_race.max_deviation_count, weakened_site, weak_race.shard});
   Exploration exploration;
-  for (bool has_more = true; has_more && exploration.violation.empty(); ++exploration.execution_count) {
+  for (bool has_more = true; has_more && exploration.violation.empty();) {
     const std::unique_ptr<CheckingReader> reader = race.start_reader();
     has_more = memory.run_execution([&] { reader->poll(); });
     exploration.violation = race.finish(*reader);
@@ -127,6 +144,7 @@ Exploration explore_race(const WeakRace& weak_race, const std::optional<Ordering
       exploration.violation += "a reader that was not lapped reported kLapped";
     }
   }
+  exploration.execution_count = memory.get_execution_count();
   return exploration;
 }
 
@@ -184,15 +202,15 @@ Exploration explore_former_symbols(const std::optional<OrderingSite>& weakened_s
 std::vector<OrderingSite> find_ordering_sites() {
   const std::regex ordering(R"(memory_order_(acq|release|seq_cst)|fence_streamed\()");
   std::vector<OrderingSite> sites;
+  const auto directory = std::filesystem::path(FURLONG_SOURCE_DIRECTORY) / "src";
   for (const char* const component : {"segment", "client"}) {
-    const auto directory = std::filesystem::path(FURLONG_SOURCE_DIRECTORY) / "src" / component;
-    for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-      if (path.filename() == "shared_access.hpp") continue;
+    for (const std::filesystem::path& path : std::filesystem::recursive_directory_iterator(directory / component)) {
+      if (!std::filesystem::is_regular_file(path) || path.filename() == "shared_access.hpp") continue;
       std::ifstream file(path);
       int line_number = 1;
       for (std::string line; std::getline(file, line); ++line_number) {
         if (!std::regex_search(line.substr(0, line.find("//")), ordering)) continue;
-        sites.push_back({component / path.filename(), line_number});
+        sites.push_back({path.lexically_relative(directory), line_number});
       }
     }
   }
@@ -208,7 +226,21 @@ TEST_P(WeakMemoryRace, ReaderIsExactInEveryExecution) {
   std::cout << "execution_count=" << exploration.execution_count << '\n';
 }
 
-INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, testing::ValuesIn(list_races()), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, testing::ValuesIn(list_sharded_races()), testing::PrintToStringParamName());
+
+TEST(WeakMemory, ShardsPartitionTheExecutions) {
+  WeakRace weak_race{{"entry_overwritten", {}, 16, nullptr, define_one, publish_trade}, 3};
+  const std::size_t expected_count = explore_race(weak_race, std::nullopt).execution_count;
+  for (const std::size_t depth : {2, 5, 1000}) {
+    std::size_t total_count = 0;
+    for (weak_race.shard = {0, 3, depth}; weak_race.shard.index < weak_race.shard.count; ++weak_race.shard.index) {
+      const std::size_t execution_count = explore_race(weak_race, std::nullopt).execution_count;
+      EXPECT_GT(execution_count, 0U) << "depth=" << depth << " shard=" << weak_race.shard.index;
+      total_count += execution_count;
+    }
+    EXPECT_EQ(total_count, expected_count) << "depth=" << depth;
+  }
+}
 
 TEST(WeakMemory, CheckpointNumberNeverPrecedesItsCheckpoint) {
   const Exploration exploration = explore_checkpoint_number(std::nullopt);
