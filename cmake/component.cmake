@@ -39,14 +39,17 @@ endfunction()
 
 # Declares the GoogleTest program <name>_test from the current directory's *_test.cpp files.
 # Further arguments are its dependencies, then optionally PROPERTIES and CTest properties for each test.
-# CTest reserves four cores for a test, which may have threads and deadlines. DETERMINISTIC says that it has neither.
+# CTest reserves four cores for a test, which may have threads and deadlines. DETERMINISTIC says that it has neither,
+# and gives every test of the directory the label "deterministic": those run beside builds.
 # Does nothing unless FURLONG_BUILD_TESTS is set.
 function(furlong_add_test name)
   if(NOT FURLONG_BUILD_TESTS)
     return()
   endif()
   cmake_parse_arguments(test DETERMINISTIC "" PROPERTIES ${ARGN})
-  if(NOT test_DETERMINISTIC)
+  if(test_DETERMINISTIC)
+    set_property(DIRECTORY APPEND PROPERTY LABELS deterministic)
+  else()
     list(APPEND test_PROPERTIES PROCESSORS 4)
   endif()
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)

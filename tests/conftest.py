@@ -33,10 +33,16 @@ def pytest_configure():
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Tests that share a module's fixture, such as a recorded run, go to one worker."""
-    for item in items if WORKER_COUNT > 1 else []:
+    """Tests that share a module's fixture, such as a recorded run, go to one worker.
+
+    Those groups take longest, so they start first.
+    """
+    if WORKER_COUNT == 1:
+        return
+    for item in items:
         if any(definitions[-1].scope == "module" for definitions in item._fixtureinfo.name2fixturedefs.values()):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(key=lambda item: item.get_closest_marker("xdist_group") is None)
 
 
 @pytest.hookimpl(tryfirst=True)

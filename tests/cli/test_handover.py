@@ -11,6 +11,7 @@ from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_unti
 pytestmark = pytest.mark.sanitize
 
 
+@pytest.mark.smoke
 def test_command_hands_over_and_back(cluster):
     cluster.start_cluster()
     for _ in range(2):
@@ -21,6 +22,7 @@ def test_command_hands_over_and_back(cluster):
     assert "already a standby" in cluster.run_command("handover", cluster.config_path, "--host", active_host).stdout
 
 
+@pytest.mark.smoke
 def test_sigterm_hands_over_before_exit(cluster):
     supervisor = cluster.start_cluster()
     active_host, standby_host = cluster.wait_for_standby()

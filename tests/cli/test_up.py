@@ -26,6 +26,7 @@ def wait_for_restart(cluster, host, role, old_process_id):
 
 
 @pytest.mark.thread_sanitize
+@pytest.mark.smoke
 def test_example_cluster_delivers_prices_and_stops_cleanly(cluster):
     supervisor = cluster.start_cluster()
     child_ids = get_child_ids(supervisor)
@@ -38,6 +39,7 @@ def test_example_cluster_delivers_prices_and_stops_cleanly(cluster):
 
 
 @pytest.mark.thread_sanitize
+@pytest.mark.smoke
 def test_killed_daemons_restart_and_readers_recover(cluster):
     cluster.start_cluster()
     active_host, standby_host = cluster.wait_for_standby()
