@@ -1,4 +1,4 @@
-// Sends lines of standard input as the live feed of one instrument, until the input ends:
+// Sends the lines of a pipe as the live feed of one instrument, until the input ends:
 //   (echo 182.01 182.04; sleep 10) | feed_sender cluster.toml IBM
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier,readability-identifier-naming): for tee.
 #include <ctype.h>
@@ -25,37 +25,39 @@ static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t
   if (result != FURLONG_PUBLISH_ACCEPTED) fprintf(stderr, "%s\n", furlong_describe_publish_result(result));
 }
 
-// Takes a line from a pipe in one read once it is complete, so that a restarted sender never starts inside it.
-// False if the input is no pipe, or the line is too long or cut. copy_pipe is an empty pipe.
-static bool read_pipe_line(char* line, int size, const int copy_pipe[2]) {
-  for (;; usleep(100)) {
+enum { MAX_LINE_SIZE = 255, BUFFER_SIZE = 2 * MAX_LINE_SIZE + 1 };
+
+// Consumes a line in one read once it is complete, so that a restarted sender never starts inside a valid line. One
+// that is too long, or that the end of the input cuts, becomes empty. copy_pipe is an empty pipe. False at the end.
+static bool read_line(char line[BUFFER_SIZE], const int copy_pipe[2]) {
+  for (;;) {
     const bool has_ended = poll(&(struct pollfd){.fd = 0}, 1, 0) != 0;
-    const ssize_t copy_size = tee(0, copy_pipe[1], size - 1, 0);
+    const ssize_t copy_size = tee(0, copy_pipe[1], BUFFER_SIZE - 1, 0);
     if (copy_size <= 0 || read(copy_pipe[0], line, copy_size) != copy_size) return false;
-    char* const newline = memchr(line, '\n', copy_size);
-    if (newline != NULL) {
-      newline[1] = '\0';
-      return read(0, line, newline + 1 - line) > 0;
+    const char* const newline = memchr(line, '\n', copy_size);
+    if (newline == NULL && copy_size == BUFFER_SIZE - 1) {
+      if (read(0, line, MAX_LINE_SIZE) < 0) return false;  // What remains of the line is still too long.
+    } else if (newline != NULL || has_ended) {
+      const ssize_t size = read(0, line, newline != NULL ? newline + 1 - line : copy_size);
+      line[newline != NULL && size > 0 && size <= MAX_LINE_SIZE ? size : 0] = '\0';
+      return size > 0;
+    } else {
+      usleep(100);
     }
-    if (has_ended || copy_size == size - 1) return false;
   }
 }
 
-// Reads one line. One that is too long, or that the end of the input cuts, becomes empty.
-static bool read_line(char* line, int size, const int copy_pipe[2]) {
-  if (read_pipe_line(line, size, copy_pipe)) return true;
-  if (fgets(line, size, stdin) == NULL) return false;
-  if (strchr(line, '\n') != NULL) return true;
-  while (fgets(line, size, stdin) != NULL && strchr(line, '\n') == NULL) continue;
-  line[0] = '\0';
-  return true;
-}
-
 // A partial line occupies a whole page of a pipe, so the writer needs further pages to complete it.
-static void enlarge_input_pipe(void) {
+static bool prepare_input_pipe(void) {
   const int default_size = 16 * getpagesize();
   const int size = fcntl(0, F_GETPIPE_SZ);
-  if (size > 0 && size < default_size && fcntl(0, F_SETPIPE_SZ, default_size) < 0) perror("F_SETPIPE_SZ on stdin");
+  if (size < 0) {
+    fputs("standard input must be a pipe, which can hold an incomplete line across a restart of this program\n",
+          stderr);
+  } else if (size < default_size && fcntl(0, F_SETPIPE_SZ, default_size) < 0) {
+    perror("F_SETPIPE_SZ on stdin");
+  }
+  return size >= 0;
 }
 
 static FurlongUpdate parse_quote(char* line) {
@@ -77,7 +79,7 @@ int main(int argc, char** argv) {
     perror("pipe");
     return 1;
   }
-  enlarge_input_pipe();
+  if (!prepare_input_pipe()) return 2;
   FurlongError error;
   FurlongFeedSender* const sender = furlong_feed_sender_open(argv[1], NULL, &error);
   if (sender == NULL) {
@@ -90,17 +92,16 @@ int main(int argc, char** argv) {
   memcpy(definition.symbol, argv[2], strlen(argv[2]));
   send_update(sender, definition, empty_time_ns);
 
-  setvbuf(stdin, NULL, _IONBF, 0);  // poll does not see buffered lines.
   // Lines from before the start have an unknown age. Only the last one is sent, once an empty input shows it current.
   bool is_starting = true;
-  for (char line[256] = "";;) {
+  for (char line[BUFFER_SIZE] = "";;) {
     const int64_t now_ns = furlong_get_time_ns();
     if (poll(&(struct pollfd){.fd = 0, .events = POLLIN}, 1, 0) == 0) {
       empty_time_ns = now_ns;
       if (is_starting && line[0] != '\0') send_update(sender, parse_quote(line), empty_time_ns);
       is_starting = false;
       furlong_feed_sender_send_heartbeat(sender, empty_time_ns);
-    } else if (read_line(line, sizeof(line), copy_pipe)) {
+    } else if (read_line(line, copy_pipe)) {
       if (!is_starting) send_update(sender, parse_quote(line), empty_time_ns);
     } else {
       break;

@@ -86,6 +86,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The generator and open-loop pacing](feed-generator.md)
 - [Feed files and recordings](feed-files-and-recordings.md)
 - [Version 2 of feed files and recordings](file-format-2.md)
+- [A CSV that cannot show a hole is not merged](csv-exports.md)
 - [Continuing a recording, and merging DBN files](continuing-recordings.md)
 - [CSV files that overlap](overlapping-files.md)
 - [Backtests](backtests.md)

@@ -34,6 +34,7 @@ typedef enum FurlongUpdateKind {
   FURLONG_KIND_DEFINITION,
   FURLONG_KIND_TRADE_SUMMARY,
   FURLONG_KIND_INVALIDATION = 7,
+  FURLONG_KIND_LAST_TRADE,            // Restates `trade` while the volume is unknown. It is not a new trade.
   FURLONG_KIND_FIRST_USER_KIND = 16,  // Add the index of the user-defined kind.
 } FurlongUpdateKind;
 

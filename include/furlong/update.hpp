@@ -119,6 +119,7 @@ enum class UpdateKind : std::uint8_t {
   kTradeSummary,
   kFeedGap,
   kInvalidation,  // Some fields of one instrument are unknown until the feed restates them.
+  kLastTrade,     // Restates the last trade, in `trade`, while the volume is unknown. It is not a new trade.
   kFirstUserKind = 16,
 };
 
@@ -241,6 +242,13 @@ static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
                                                const TradeSummary& summary) noexcept {
   Update update{instrument_id, UpdateKind::kTradeSummary, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
   update.trade_summary = summary;
+  return update;
+}
+
+[[nodiscard]] inline Update make_last_trade(std::uint32_t instrument_id, std::int64_t last_trade_time_ns,
+                                            const Trade& trade) noexcept {
+  Update update{instrument_id, UpdateKind::kLastTrade, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
+  update.trade = trade;
   return update;
 }
 

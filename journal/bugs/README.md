@@ -24,7 +24,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A merge dropped the invalid fields of a `definition` row](csv-merge-loses-definitions.md)
 - [A merge of overlapping CSV files rolled the state back](csv-merge-rolls-back.md)
 - [A CSV's opening state replaced the values of another open file](csv-opening-replaces-open-file.md)
-- [A CSV plays a lost and restated status early (open)](csv-plays-restated-status-early.md)
+- [A CSV plays a lost and restated status early](csv-plays-restated-status-early.md)
 - [A CSV range did not know its start](csv-range-start.md)
 - [A refresh at the start of a CSV moved its start](csv-start-before-refresh.md)
 - [A CSV of merged ranges defined a symbol before its time](csv-symbol-defined-early.md)
@@ -56,7 +56,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A backtest threw before it had delivered the intact updates](error-before-intact-updates.md)
 - [`furlong events` gave one cause to a period that spans a recorder's restart](events-across-recorder-restart.md)
 - [The example sender published truncated and old lines](example-sender-input.md)
-- [A restarted example sender published the tail of a line (partly open)](example-sender-restart-inside-line.md)
+- [A restarted example sender published the tail of a line](example-sender-restart-inside-line.md)
 - [A handover request expired unserved](expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](failed-multicast.md)
 - [Failovers and restarts at the peak rate can cost a gap (open)](failover-at-peak-rate.md)
@@ -74,7 +74,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Recovery from heavy loss collapsed on a busy machine](heavy-loss-collapse.md)
 - [A held feed gap was dropped at an exit, and not served by one of two standbys](held-gap-remainders.md)
 - [A new segment erased a reader's stale periods and totals](history-of-replaced-segment.md)
-- [A hole before a CSV range that opens after a feed gap is hidden (partly open)](hole-before-invalid-opening.md)
+- [A hole before a CSV range that opens after a feed gap is hidden](hole-before-invalid-opening.md)
 - [A host that was ahead by a restatement stayed blind in a quiet market](host-ahead-in-quiet-market.md)
 - [A host that is ahead of the standby across a restatement gets a gap (partly open)](host-ahead-of-restatement.md)
 - [Two idle connections blocked the metrics](idle-metrics-connections.md)
@@ -134,7 +134,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Python's `wait` ignored work](python-wait-ignores-work.md)
 - [A failover in a quiet market needed two heartbeats](quiet-market-failover.md)
 - [A range of overlapping recordings dropped one of them](range-hides-overlap.md)
-- [A later CSV range of other symbols is a gap (open)](range-of-other-symbols.md)
+- [A later CSV range of other symbols is a gap](range-of-other-symbols.md)
 - [A range of an unsorted input lacked rows](range-of-unsorted-input.md)
 - [A reset does not reach a reader that attached with a clock in the future (open)](reader-attached-in-the-future.md)
 - [A reader ignored the configured `feed.max_delay`](reader-max-delay.md)
@@ -160,7 +160,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A clock reset did not reach the standbys](repeated-clock-reset.md)
 - [Two publishers displace each other without end](repeated-displacement.md)
 - [A replay had fresh updates that the recorder had read late](replay-freshness.md)
-- [A replay restates the last trade as a flagged trade (open)](replayed-last-trade.md)
+- [A replay restates the last trade as a flagged trade](replayed-last-trade.md)
 - [A recorded symbol change broke replays and CSV files](replayed-symbol-change.md)
 - [A reserved flag cancelled an invalidation](reserved-flag.md)
 - [A reset made a late feed fresh](reset-forgets-feed-delay.md)

@@ -22,5 +22,7 @@ the segment, from which it starts, has no time of a status, and `InstrumentState
 `AmbiguousInput.HoleBetweenCsvRangesWithOnlyAStatusThatChangedBack`, `GapInvalidatesOnlyTheSymbolsOfTheContradictedFile` and
 `SplitAtARefreshRowIsNoGap`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`.
 
-**Open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`. Two such CSV files can be equal, byte for byte, to those of two consecutive parts, so only a new mark
+**What stayed open.** The remaining case above has an expected failure in `tests/feed/ambiguous_input_test.cpp`. Two such CSV files can be equal, byte for byte, to those of two consecutive parts, so only a new mark
 in the file could tell. The recorder's start time as the time of each status is no such mark: it is not on the feed's clock, and would make every CSV of a replay unsorted. Convert all recordings with one command.
+
+**Resolution.** [Such a merge is refused](../csv-exports.md), and the inference is deleted. The tests are in `tests/feed/hole_between_inputs_test.cpp`.

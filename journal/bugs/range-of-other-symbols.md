@@ -1,4 +1,4 @@
-# A later CSV range of other symbols is a gap (open)
+# A later CSV range of other symbols is a gap
 
 **Found by** independent model-run tests: `tools/quiet_range_gets_false_gap_from_other_symbols.py`.
 
@@ -10,3 +10,5 @@
 Converting both inputs with one command has neither fault.
 
 **Test.** `CsvIntegrity.LaterRangeOfOtherSymbolsIsNoGap`, expected to fail. The script exits with 1, and with 0 with `--control`.
+
+**Resolution.** [Such a merge is refused](../csv-exports.md), and the inference is deleted. The tests are in `tests/feed/hole_between_inputs_test.cpp`.

@@ -1,4 +1,4 @@
-# A replay restates the last trade as a flagged trade (open)
+# A replay restates the last trade as a flagged trade
 
 **Found by** independent model-run tests: `tools/replay_repeats_last_trade.py`.
 
@@ -7,7 +7,9 @@ but a program that ignores the flag counts the trade twice. A backtest of the re
 
 **Cause.** A snapshot becomes a feed gap and a refresh, and only a flagged trade restates the last trade without the volume.
 
-**Why it is open.** Omitting it, [as the sender's cycle does](refresh-repeats-trade.md), leaves the last trade invalid, but a replay and a CSV promise the recorder's valid fields. A trade summary and an invalidation would deliver a wrong volume.
+**Why it stayed open.** Omitting it, [as the sender's cycle does](refresh-repeats-trade.md), leaves the last trade invalid, but a replay and a CSV promise the recorder's valid fields. A trade summary and an invalidation would deliver a wrong volume.
 A fix needs a new kind of update in every format and language.
 
 **Test.** `FlattenedRecording.RepeatsNoTradeAtASnapshotWhileTheVolumeIsUnknown`, expected to fail. The script exits with 1, and with 0 with `--control`.
+
+**Resolution.** [The kind `kLastTrade`](../csv-exports.md) restates it, and the test passes.

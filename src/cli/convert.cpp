@@ -1,5 +1,7 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <memory>
@@ -62,24 +64,38 @@ FeedConfig get_input_config(const ConvertOptions& options) {
   return feed;
 }
 
-std::unique_ptr<Trace> open_input(const ConvertOptions& options) {
+std::vector<InputFile> find_inputs(const ConvertOptions& options) {
+  return find_input_files(std::span(options.paths).first(options.paths.size() - 1));
+}
+
+// The output is no more readable than its inputs.
+unsigned choose_permissions(const ConvertOptions& options) {
+  const auto is_public = [](const InputFile& file) {
+    struct stat status {};
+    return stat(file.path.c_str(), &status) == 0 && (status.st_mode & S_IROTH) != 0;
+  };
+  return std::ranges::all_of(find_inputs(options), is_public) ? kPublicPermissions : kPrivatePermissions;
+}
+
+std::unique_ptr<Trace> open_input(const ConvertOptions& options, bool& has_stored_schedule) {
   const FeedConfig feed = get_input_config(options);
   if (options.is_generated) return make_trace(feed, kMaxFeedInstruments, TraceUse::kConversion);
-  const std::vector<InputFile> files = find_input_files(std::span(options.paths).first(options.paths.size() - 1));
+  const std::vector<InputFile> files = find_inputs(options);
   for (const InputFile& file : files) {
     std::error_code error;
     if (std::filesystem::equivalent(file.path == "-" ? "/dev/stdin" : file.path, options.paths.back(), error)) {
       throw std::invalid_argument(fmt::format("{}: the output is the input file; choose another path", file.name));
     }
   }
-  return make_file_trace(feed, files, options.files, TraceUse::kConversion);
+  FileOptions file_options = options.files;
+  file_options.report_stored_schedule = [&has_stored_schedule] { has_stored_schedule = true; };
+  return make_file_trace(feed, files, std::move(file_options), TraceUse::kConversion);
 }
 
 void validate_output(const ConvertOptions& options, bool is_csv) {
   const std::string& path = options.paths.back();
   if (is_csv && (options.feed.speed != 1 || options.feed.replay_duration_ns != 0 || options.has_fixed_records)) {
-    throw std::invalid_argument(
-        "--speed, --replay-duration and --fixed-records need a binary output, because CSV holds only source times");
+    throw std::invalid_argument("--speed, --replay-duration and --fixed-records need a binary output");
   }
   if (path == "-" || path.ends_with(".gz") || path.ends_with(".zst") || path.ends_with(".dbn")) {
     throw std::invalid_argument(fmt::format("{}: OUTPUT must name a binary feed file or a plain .csv file", path));
@@ -97,15 +113,17 @@ void run_convert(const ConvertOptions& options) {
   const std::string& output_path = options.paths.back();
   const bool is_csv = output_path.ends_with(".csv") || output_path.ends_with(".CSV");
   validate_output(options, is_csv);
-  std::unique_ptr<Trace> input = open_input(options);
+  bool has_stored_schedule = false;
+  std::unique_ptr<Trace> input = open_input(options, has_stored_schedule);
   std::uint64_t stale_period_count = 0;
   auto* write_feed = &write_binary_feed;
   if (is_csv || options.has_fixed_records) {
     input = flatten_snapshots(std::move(input), [&] { ++stale_period_count; });
     write_feed = is_csv ? &write_csv_feed : &write_fixed_record_feed;
+    if (is_csv && has_stored_schedule) write_feed = &write_scheduled_csv_feed;
   }
   InterruptibleTrace trace(std::move(input));
-  OutputFile output(output_path, WriteMode::kAtomic, options.should_overwrite);
+  OutputFile output(output_path, WriteMode::kAtomic, options.should_overwrite, choose_permissions(options));
   fmt::print("wrote {} {} to {}\n", write_feed(trace, output), is_csv ? "rows" : "records", output_path);
   if (stale_period_count != 0) {
     fmt::print(stderr,

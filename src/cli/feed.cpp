@@ -56,11 +56,18 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
 }
 
 void run_feed(const FeedOptions& options) {
-  // The trace has the refresh cycle, so that each run has the same sequences, and a stale part has no refresh.
-  FeedSender sender({.config_path = options.config_path, .address = options.address, .sends_refreshes = false});
   Config config = load_config(options.config_path);
   FeedConfig& feed = config.feed;
   if (!options.file_path.empty()) feed.path = options.file_path;
+  // Before the sender starts a session, which would supersede the real feed's.
+  if (feed.path.empty() && !feed.has_generator_key) {
+    throw ConfigError(
+        options.config_path +
+        ": there is no input to send; pass --file, or set feed.path, or for synthetic prices set a key of "
+        "the generator, such as feed.rate");
+  }
+  // The trace has the refresh cycle, so that each run has the same sequences, and a stale part has no refresh.
+  FeedSender sender({.config_path = options.config_path, .address = options.address, .sends_refreshes = false});
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
   const std::int64_t max_age_ns = config.cluster.max_age_ns + config.cluster.max_feed_delay_ns;
   PacedSource source(make_trace(feed, config.cluster.max_instruments, use, max_age_ns),
@@ -76,7 +83,8 @@ void add_feed_command(CLI::App& app) {
   const auto options = std::make_shared<FeedOptions>();
   CLI::App& command = *app.add_subcommand("feed", "Send the generator or a file to the publishers as a live UDP feed");
   command.add_option("config", options->config_path, "The cluster's TOML file")->required();
-  command.add_option("--file", options->file_path, "Replaces feed.path. Without either, the generator is sent");
+  command.add_option("--file", options->file_path,
+                     "Replaces feed.path. Without either, [feed] needs a key of the generator");
   command.add_option("--address", options->address, "Default: the first of feed.sender_addresses that is local");
   add_duration_option(command, "--start-delay", options->start_delay_ns,
                       "Send only heartbeats for this long, so that a publisher becomes active first");

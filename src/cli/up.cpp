@@ -48,6 +48,7 @@ bool is_writer_supervised(const Config& config, const HostConfig& host) {
 // Whether the configured feed is sent from this machine, by `furlong feed`.
 bool is_feed_supervised(const Config& config, const UpOptions& options) {
   return config.feed.source == FeedSourceKind::kUdp && options.host_names.empty() && !options.has_external_feed &&
+         (config.feed.has_generator_key || !config.feed.path.empty()) &&
          std::ranges::all_of(config.feed.sender_addresses, is_loopback_address);
 }
 

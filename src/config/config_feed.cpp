@@ -74,11 +74,11 @@ FeedConfig read_feed(ConfigTable table, std::uint32_t max_instruments) {
   };
   const bool has_line_key = read_keys(read_lines, feed);
   read_replay(table, feed);
-  const bool has_generator_key = read_keys(read_generator, feed.generator);
+  feed.has_generator_key = read_keys(read_generator, feed.generator);
   table.reject_unknown_keys();
   if (feed.source != kUdp && table.has_key("line_a")) table.reject_value("line_a", R"(requires source = "udp")");
   // Synthetic prices are never a default: the table selects them by `source` or by the generator's own keys.
-  if (has_line_key || !has_generator_key) table.require_key("source", R"(expected "udp", "file" or "generator")");
+  if (has_line_key || !feed.has_generator_key) table.require_key("source", R"(expected "udp", "file" or "generator")");
   try {
     validate_feed_config(feed, max_instruments);
   } catch (const std::invalid_argument& error) {

@@ -59,6 +59,7 @@ PublishResult validate_update(const Update& update, std::uint32_t max_instrument
     case UpdateKind::kQuote:
     case UpdateKind::kTrade:
     case UpdateKind::kTradeSummary:
+    case UpdateKind::kLastTrade:
     case UpdateKind::kInvalidation:
       return PublishResult::kAccepted;
     case UpdateKind::kStatus:

@@ -44,6 +44,7 @@ enum class FeedSourceKind : std::uint8_t { kGenerator, kFile, kUdp };
 struct FeedConfig {
   FeedSourceKind source = FeedSourceKind::kGenerator;
   GeneratorConfig generator;
+  bool has_generator_key = false;  // Synthetic prices are never a default.
 
   std::string path;                   // A binary feed file, feed CSV, DBN file or recording, or a pattern.
   std::uint32_t user_kind_count = 0;  // The stream's, which is a key outside this table.

@@ -123,6 +123,41 @@ def test_feed_exits_at_the_end_and_refuses_a_foreign_address(cluster):
     assert "feed.sender_addresses does not contain 127.0.0.9" in result.stderr
 
 
+def test_feed_without_an_input_is_refused_and_up_starts_none(cluster):
+    cluster.replace_feed_table(
+        f'[feed]\nsource = "udp"\nline_a = "0.0.0.0:{cluster.base_port + 10}"\nsender_addresses = ["127.0.0.1"]')
+    assert "there is no input to send" in cluster.run_command("feed", cluster.config_path, expected_status=78).stderr
+    supervisor = cluster.start_command("up", cluster.config_path)
+    wait_for_output(supervisor, "the cluster is up")
+    assert "started feed" not in supervisor.log_path.read_text()
+
+
+def test_other_users_can_read_neither_a_recording_nor_its_conversion(cluster):
+    start_sole_publisher(cluster, 'source = "generator"\ninstrument_count = 20\nrate = 2000')
+    previous_mask = os.umask(0)
+    try:
+        _, path = start_recorder(cluster, "alpha", "recording")
+        wait_until(lambda: compute_file_state(cluster, path), "the recorder has a snapshot")
+        cluster.run_command("convert", *GENERATOR_OPTIONS, cluster.directory / "public", "--update-count", "100")
+    finally:
+        os.umask(previous_mask)
+    modes = [(cluster.directory / name).stat().st_mode & 0o777 for name in ("recording", "state.csv", "public")]
+    assert modes == [0o640, 0o640, 0o666]
+
+
+def test_csv_of_a_binary_file_keeps_its_schedule_and_is_not_merged(cluster):
+    ticks_path, feed_path, export_path, copy_path = map(cluster.directory.joinpath, ("a.csv", "a", "b.csv", "c.csv"))
+    ticks_path.write_text("time_ns,symbol,bid_price\n1000,IBM,1\n5000,IBM,2\n")
+    cluster.run_command("convert", ticks_path, feed_path, "--speed", "2")
+    cluster.run_command("convert", feed_path, export_path)
+    cluster.run_command("convert", export_path, copy_path)
+    with copy_path.open(newline="") as file:
+        times = [(row["time_ns"], row["scheduled_time_ns"]) for row in csv.DictReader(file)]
+    assert times == [("1000", "1000"), ("5000", "3000")]
+    result = cluster.run_command("convert", ticks_path, export_path, cluster.directory / "merged", expected_status=1)
+    assert f"{export_path}: this CSV cannot be merged" in result.stderr
+
+
 def test_lapped_and_killed_recorder_replays_through_a_publisher(cluster):
     cluster.edit_config("ring_slots = 65536", "ring_slots = 16384")
     publisher = start_sole_publisher(cluster, "instrument_count = 20\nrate = 100000")

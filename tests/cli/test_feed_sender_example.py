@@ -63,22 +63,19 @@ def test_example_sender_sends_only_whole_and_current_lines(line, command, queued
     assert bids == [1, 3]
 
 
-def open_tcp_connection():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return socket.create_connection(listener.getsockname()).detach(), listener.accept()[0].detach()
+def test_example_sender_refuses_an_input_that_is_no_pipe(command):
+    reading_end, writing_end = socket.socketpair()
+    with reading_end, writing_end, open(__file__) as file:
+        for input_file in (reading_end, file):
+            result = subprocess.run(command, stdin=input_file, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+            assert (result.returncode, "must be a pipe" in result.stderr) == (2, True)
 
 
-def open_one_page_pipe():
-    read_descriptor, write_descriptor = os.pipe()
-    fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 1)  # The kernel rounds it up to a page.
-    return read_descriptor, write_descriptor
-
-
-@pytest.mark.parametrize("open_channel", [open_tcp_connection, open_one_page_pipe], ids=["tcp", "one_page_pipe"])
-def test_example_sender_consumes_a_burst_that_fills_its_input(line, command, open_channel, tmp_path):
+def test_example_sender_consumes_a_burst_that_fills_its_input(line, command, tmp_path):
     burst_path = tmp_path / "burst.txt"
     burst_path.write_bytes(b"1000.25 1000.755\n" * 60000)  # 17 bytes each, so blocks end inside lines.
-    read_descriptor, write_descriptor = open_channel()
+    read_descriptor, write_descriptor = os.pipe()
+    fcntl.fcntl(write_descriptor, fcntl.F_SETPIPE_SZ, 1)  # The kernel rounds it up to a page.
     with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
         output_file.write(b"1 2\n")
         with subprocess.Popen(command, stdin=input_file) as sender:
@@ -93,26 +90,24 @@ def test_example_sender_consumes_a_burst_that_fills_its_input(line, command, ope
 
 
 @pytest.mark.parametrize(
-    "open_channel",
-    [os.pipe, pytest.param(
-        lambda: [end.detach() for end in socket.socketpair()],
-        marks=pytest.mark.xfail(reason="example-sender-restart-inside-line", raises=AssertionError))],
-    ids=["pipe", "socket"],
-)
-def test_example_sender_that_restarts_inside_a_line_sends_the_whole_line(line, command, open_channel):
-    read_descriptor, write_descriptor = open_channel()
+    "line_start, line_end", [(b"18", b"2 183\n"), (b"#" * 765, b"5 6\n")], ids=["valid_line", "long_line"])
+def test_example_sender_that_restarts_inside_a_line_sends_no_part_of_it(line, command, line_start, line_end):
+    read_descriptor, write_descriptor = os.pipe()
     with open(read_descriptor) as input_file, open(write_descriptor, "wb", buffering=0) as output_file:
         output_file.write(b"1 2\n")
         with subprocess.Popen(command, stdin=input_file) as sender:
             try:
                 assert wait_for_bids(line) == [1]
-                output_file.write(b"18")
+                output_file.write(line_start)
                 # For a sender that would consume it. A correct one has no visible reaction.
-                deadline = time.monotonic() + (0.2 if open_channel is os.pipe else TIMEOUT_SECONDS)
+                deadline = time.monotonic() + 0.2
                 while select.select([input_file], [], [], 0)[0] and time.monotonic() < deadline:
                     time.sleep(0.01)
             finally:
                 sender.kill()
-        output_file.write(b"2 183\n")
-        with subprocess.Popen(command, stdin=input_file), output_file:
+        output_file.write(line_end)
+        with subprocess.Popen(command, stdin=input_file, stderr=subprocess.PIPE) as sender, output_file:
+            if line_start.startswith(b"#"):
+                assert select.select([sender.stderr], [], [], TIMEOUT_SECONDS)[0], "the rest of the line is invalid"
+                output_file.write(b"182 183\n")
             assert wait_for_bids(line) == [182]

@@ -157,10 +157,12 @@ std::vector<std::string> describe_rows(const TraceBlock& block) {
 
 // Releases 0.1.0 and 0.2.0 wrote versions 1 and 2 from the generator, and converted each file to the CSV beside it.
 // The recording of version 2 has two parts, a stale period and a second epoch.
+// Commit 27ef8a3 wrote the files of release 0.3: two runs of a recorder with unknown volumes, and a range of them.
 TEST(StoredFiles, GiveTheRowsThatTheirReleaseRead) {
   const std::string directory = FURLONG_SOURCE_DIRECTORY "/tests/feed/stored/";
-  for (const std::string name : {"version_1.feed", "version_1.recording", "version_2.feed", "version_2.recording"}) {
-    const std::vector paths{directory + name + (name == "version_2.recording" ? ".0*" : "")};
+  for (const std::string name : {"version_1.feed", "version_1.recording", "version_2.feed", "version_2.recording",
+                                 "release_0.3.feed", "release_0.3.recording"}) {
+    const std::vector paths{directory + name + (std::filesystem::exists(directory + name) ? "" : ".0*")};
     const auto expected = describe_rows(decode_bytes(read_stored_file(name + ".csv")));
     EXPECT_GT(expected.size(), 50U);
     EXPECT_EQ(describe_rows(decode_paths(paths)), expected) << name;

@@ -3,7 +3,6 @@
 #include "feed/files/csv_file.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/trace_helpers.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -20,10 +19,8 @@ Update make_refresh(Update update) {
 }
 
 std::int64_t read_range_start_time_ns(const TraceBlock& recording, std::int64_t begin_ns) {
-  const TraceBlock range =
-      decode_trace(select_time_range(std::make_unique<BufferedTrace>(recording), begin_ns, 100 * kSecondNs));
-  EXPECT_EQ(range.updates.back(), recording.updates.back());
-  return open_bytes(encode_trace(range, write_csv_feed), {})->get_start_time_ns();
+  auto range = select_time_range(std::make_unique<BufferedTrace>(recording), begin_ns, 100 * kSecondNs);
+  return open_bytes(export_csv(std::move(range)), {})->get_start_time_ns();
 }
 
 TEST(CsvStart, DefinitionOfARefreshCycleStatesNoStart) {
@@ -39,7 +36,7 @@ TEST(CsvStart, RestatementOfAFieldThatTheStateLacksIsNoChange) {
             3600 * kSecondNs);
 }
 
-TEST(CsvStart, RangeThatBeginsWithARefreshStartsAtItsBeginOnTheSourceClock) {
+TEST(CsvStart, RangeThatBeginsWithARefreshStartsAtItsBeginWhateverTheSourceClockIs) {
   for (const bool has_gap : {false, true}) {
     for (const std::int64_t offset_ns : {std::int64_t{0}, 3600 * kSecondNs}) {
       const Update quote = make_quote(0, offset_ns + kSecondNs, {1, 2, 1, 1});
@@ -52,7 +49,7 @@ TEST(CsvStart, RangeThatBeginsWithARefreshStartsAtItsBeginOnTheSourceClock) {
       if (has_gap) recording.append(9 * kSecondNs, make_feed_gap(0));
       for (const Update& update : {definition, quote, trade}) recording.append(12 * kSecondNs, make_refresh(update));
       recording.append(50 * kSecondNs, make_quote(0, offset_ns + 50 * kSecondNs, {3, 4, 1, 1}));
-      EXPECT_EQ(read_range_start_time_ns(recording, 10 * kSecondNs), offset_ns + 10 * kSecondNs) << has_gap;
+      EXPECT_EQ(read_range_start_time_ns(recording, 10 * kSecondNs), 10 * kSecondNs) << has_gap;
     }
   }
 }
@@ -78,11 +75,23 @@ TEST(CsvSchedule, StatusThatWasLostAndRestatedDoesNotPlayEarly) {
                                make_refresh(make_status(0, kSecondNs, TradingStatus::kHalted)), make_refresh(quote)})
     recording.append(30 * kSecondNs, update);
   recording.append(50 * kSecondNs, make_quote(0, 51 * kSecondNs, {3, 4, 1, 1}));
-  const std::string text = encode_trace(decode_trace(std::make_unique<BufferedTrace>(recording)), write_csv_feed);
-  const auto early = compute_state(read_all(*open_bytes(text, {.end_time = FileTime{10 * kSecondNs}})).updates).at("A");
-  test_support::expect_failure("csv-plays-restated-status-early", [&] {
-    EXPECT_FALSE(early.has_valid(kStatusValid) && early.status == TradingStatus::kHalted);
-  });
+  const std::string text = export_csv(std::make_unique<BufferedTrace>(recording));
+  const auto read_state = [&](std::int64_t end_time_ns) {
+    return compute_state(read_all(*open_bytes(text, {.end_time = FileTime{end_time_ns}})).updates).at("A");
+  };
+  for (const auto& [end_time_ns, status] :
+       {std::pair(30 * kSecondNs, TradingStatus::kTrading), std::pair(30 * kSecondNs + 1, TradingStatus::kHalted)}) {
+    EXPECT_TRUE(read_state(end_time_ns).has_valid(kStatusValid));
+    EXPECT_EQ(read_state(end_time_ns).status, status);
+  }
+}
+
+TEST(CsvSchedule, ScheduledTimesMustBeSortedAndExact) {
+  const std::string first_rows = "time_s,symbol,bid_price,scheduled_time_ns\n900,A,1,20\n";
+  EXPECT_THAT(decode_bytes(first_rows + "5,A,2,25\n").times_ns, testing::ElementsAre(0, 0, 5));
+  EXPECT_THAT([&] { decode_bytes(first_rows + "901,A,2,19\n"); }, throws_error("sort the rows by scheduled_time_ns"));
+  for (const char* time : {"1.7E+18", ""})
+    EXPECT_THAT([&] { decode_bytes(first_rows + "901,A,2," + time + "\n"); }, throws_error("expected an integer"));
 }
 
 }  // namespace

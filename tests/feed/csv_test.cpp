@@ -284,11 +284,12 @@ TEST(Csv, KeepsFlagsAndNeverMakesAMissedHaltValid) {
   block.append(0, make_quote(0, 1, {1, 2, 3, 4}));
   block.updates.back().flags = 0;
   block.append(0, make_trade(0, 1, {1, 500}));
-  block.append(0, block.updates.back());
-  block.updates.back().flags |= kRefreshFlag;
+  block.append(0, make_last_trade(0, 1, {1, 500}));
   block.append(0, make_definition(1, 1, make_symbol("NEVER_QUOTED")));
   const std::string text = encode_trace(block, write_csv_feed);
   EXPECT_EQ(decode_bytes(text).updates, block.updates);
+  block.updates.at(3).kind = UpdateKind::kTrade;  // With kRefreshFlag.
+  EXPECT_EQ(encode_trace(block, write_csv_feed), text);
   EXPECT_EQ(text.find(",trade,"), text.rfind(",trade,"));
 }
 

@@ -130,12 +130,14 @@ TEST_P(CutAndJoin, CsvByRows) {
     for (std::string row; std::getline(text, row);) rows.push_back(row + "\n");
     return cut_records(rows.front(), {rows.begin() + 1, rows.end()});
   };
-  EXPECT_LT(count_refusals(true, "remove the (overlap|repeated rows)", cut), kSeedCount / 3);
+  EXPECT_LT(count_refusals(false, "remove the (overlap|repeated rows)", cut), kSeedCount / 3);
+  // A piece that starts with a refresh or a feed gap resembles a range.
+  EXPECT_LT(count_refusals(true, "remove the (overlap|repeated rows)|cannot be merged", cut), kSeedCount * 3 / 4);
 }
 
 TEST_P(CutAndJoin, CsvByTime) {
   const auto cut = [this](const TraceBlock& feed) { return cut_ranges(feed, write_csv_feed); };
-  EXPECT_LE(count_refusals(true, "remove the (overlap|repeated rows)", cut), GetParam() ? kSeedCount * 2 / 3 : 0);
+  EXPECT_EQ(count_refusals(true, "cannot be merged", cut), kSeedCount);
 }
 
 TEST_P(CutAndJoin, FeedFileByTime) {

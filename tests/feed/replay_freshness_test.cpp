@@ -2,9 +2,9 @@
 
 #include "feed/expiring_trace.hpp"
 #include "feed/files/block_writer.hpp"
+#include "feed/files/csv_file.hpp"
 #include "feed/files/market_table.hpp"
 #include "feed/trace_helpers.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -71,11 +71,17 @@ TEST(FlattenedRecording, RepeatsNoTradeAtASnapshotWhileTheVolumeIsUnknown) {
     block.append(0, update);
   }
   table.emit_snapshot([&](const Update& entry) { block.append(1, entry); }, GapCause::kHostRecovery);
-  const TraceBlock replay = read_all(*flatten_snapshots(std::make_unique<BufferedTrace>(block)));
-  EXPECT_TRUE(compute_state(replay.updates).at("A").has_valid(kTradeValid));
-  test_support::expect_failure("replayed-last-trade", [&] {
-    EXPECT_EQ(std::ranges::count(replay.updates, UpdateKind::kTrade, &Update::kind), 1);
-  });
+  TraceBlock earlier_release = block;
+  std::ranges::find(earlier_release.updates, UpdateKind::kLastTrade, &Update::kind)->kind = UpdateKind::kTrade;
+  for (const TraceBlock& recording : {block, earlier_release}) {
+    const TraceBlock replay = decode_trace(std::make_unique<BufferedTrace>(recording));
+    for (const TraceBlock& input : {replay, decode_bytes(encode_trace(replay, write_csv_feed))}) {
+      const InstrumentState state = compute_state(input.updates).at("A");
+      EXPECT_EQ(state.valid_fields, kDefinitionValid | kTradeValid);
+      EXPECT_EQ(state.last_trade, (Trade{1, 1}));
+      EXPECT_EQ(std::ranges::count(input.updates, UpdateKind::kTrade, &Update::kind), 1);
+    }
+  }
 }
 
 TEST(FlattenedRecording, ReportsEachDroppedStalePeriodOnceEvenIfItHasNoEnd) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "feed/feed_factory.hpp"
+#include "feed/files/csv_file.hpp"
 #include "feed/files/output_file.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
@@ -116,14 +117,24 @@ inline std::string read_stored_file(const std::string& name) {
   return read_file(FURLONG_SOURCE_DIRECTORY "/tests/feed/stored/" + name);
 }
 
-// The file that write(trace, output) produces for `block`.
+// The file that write(trace, output) produces.
 template <typename Writer>
-std::string encode_trace(const TraceBlock& block, Writer write) {
+std::string encode_trace(Trace& trace, Writer write) {
   const TemporaryDirectory directory;
-  BufferedTrace trace(block);
   OutputFile output(directory.get_path("trace"), WriteMode::kAtomic, false);
   write(trace, output);
   return read_file(directory.get_path("trace"));
+}
+
+template <typename Writer>
+std::string encode_trace(const TraceBlock& block, Writer write) {
+  BufferedTrace trace(block);
+  return encode_trace(trace, write);
+}
+
+// As `furlong convert` does for a recording, a binary feed file or a range.
+inline std::string export_csv(std::unique_ptr<Trace> trace) {
+  return encode_trace(*flatten_snapshots(std::move(trace), [] {}), write_scheduled_csv_feed);
 }
 
 }  // namespace furlong

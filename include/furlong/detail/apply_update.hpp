@@ -44,11 +44,16 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
   return static_cast<std::uint8_t>(undefined_state.volume);
 }
 
+// True for the kinds that set the last trade. Each has it in Update::trade.
+[[nodiscard]] inline bool has_trade(UpdateKind kind) noexcept {
+  return kind == UpdateKind::kTrade || kind == UpdateKind::kTradeSummary || kind == UpdateKind::kLastTrade;
+}
+
 // Of the fields that a definition makes valid, those that `update` changes.
 [[nodiscard]] inline std::uint8_t get_changed_defaults(const Update& update) noexcept {
   if (update.kind == UpdateKind::kInvalidation) return update.invalid_fields & (kStatusValid | kVolumeValid);
   if (update.kind == UpdateKind::kStatus) return kStatusValid;
-  return update.kind == UpdateKind::kTrade || update.kind == UpdateKind::kTradeSummary ? kVolumeValid : 0;
+  return has_trade(update.kind) ? kVolumeValid : 0;
 }
 
 // True for an update that only takes a sequence. It belongs to no instrument.
@@ -110,6 +115,11 @@ template <typename Store = PlainStore>
     store(state.volume, update.trade_summary.volume);
     valid_fields = (valid_fields & ~kTradeValid) | kVolumeValid;
     if (update.trade_summary.last_trade.price != kNoPrice) valid_fields |= kTradeValid;
+  } else if (update.kind == UpdateKind::kLastTrade) {
+    if (state.last_trade != update.trade) valid_fields &= ~kVolumeValid;  // It lacks the restated trade.
+    store(state.last_trade, update.trade);
+    store(state.trade_time_ns, update.source_time_ns);
+    valid_fields |= kTradeValid;
   } else if (update.kind == UpdateKind::kDefinition) {
     if (state.symbol != update.symbol) {
       static constexpr InstrumentState kEmpty;

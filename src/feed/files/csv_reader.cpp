@@ -55,8 +55,9 @@ bool may_be_rounded(std::string_view text) {
 
 class CsvTrace final : public BufferedTrace {
  public:
-  CsvTrace(ByteStream stream, const FileOptions& options)
+  CsvTrace(ByteStream stream, const FileOptions& options, CsvUse use)
       : options_(options),
+        is_first_row_of_merge_(use == CsvUse::kMerged),
         size_scale_digits_(get_size_scale_digits(options.csv.size_scale)),
         table_(std::move(stream), options),
         symbols_(options.max_instruments) {
@@ -70,6 +71,8 @@ class CsvTrace final : public BufferedTrace {
       }
       only_kind_ = has_quotes ? "quote" : "trade";
     }
+    is_opening_ = !table_.has_column(kScheduledTime);
+    if (table_.has_column(kScheduledTime)) options_.report_stored_schedule();
     has_side_sizes_ = table_.has_column(kBidSize) || table_.has_column(kAskSize);
     if (has_quotes && !has_side_sizes_ && !table_.get_unknown_column().empty()) {
       options_.report_warning(
@@ -85,6 +88,7 @@ class CsvTrace final : public BufferedTrace {
     Update update;
     Symbol symbol{};
     std::size_t line_number = 0;
+    std::optional<std::int64_t> scheduled_time_ns;
     bool needs_definition = false;
     bool is_opening = false;  // It is scheduled at start_time_ns_.
   };
@@ -116,7 +120,8 @@ class CsvTrace final : public BufferedTrace {
   void emit_row(const Row& row) {
     if (!options_.csv.keep_row_order) check_order(row);
     const Update& update = row.update;
-    const std::int64_t time_ns = row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns;
+    const std::int64_t time_ns = row.scheduled_time_ns.value_or(
+        row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns);
     if (row.needs_definition && update.kind != UpdateKind::kDefinition)
       emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
     emit_update(time_ns, update);
@@ -130,8 +135,9 @@ class CsvTrace final : public BufferedTrace {
     if (std::exchange(is_opening_, false) && batch_.size() == kMaxOpeningRowCount) scan_long_opening();
   }
 
-  // Empty if the row is skipped. A file may open with a restated state, whose times are arbitrarily old. Its schedule
-  // starts at its first restated definition if that has a time, as in a range. Otherwise it starts at the
+  // Empty if the row is skipped. A file without scheduled_time_ns may open with a restated state, whose times are
+  // arbitrarily old. Its schedule starts at its first restated definition if that has a time, as in a range of release
+  // 0.3. Otherwise it starts at the
   // row after the state or, if there is none, at the newest time. Of the restatements between the two, those that
   // give a field of the state a newer time than any in it are changes, and the schedule starts at the earliest.
   std::optional<Row> parse_row() {
@@ -141,6 +147,9 @@ class CsvTrace final : public BufferedTrace {
     if (row.update.kind == UpdateKind::kDefinition) row.update.symbol = row.symbol;
     symbols_.prefetch_symbol(row.symbol);
     const bool is_marked_refresh = apply_flags(row.update);
+    if (table_.has_column(kScheduledTime)) row.scheduled_time_ns = parse_scheduled_time();
+    if (std::exchange(is_first_row_of_merge_, false) && (row.scheduled_time_ns || opens_with_state(row.update)))
+      throw_merge_error();
     row.is_opening = is_opening_;
     if (!is_opening_) return row;
     // A recording does not have the time of a symbol's change.
@@ -176,8 +185,7 @@ class CsvTrace final : public BufferedTrace {
     const UpdateKind kind = row.update.kind;
     if (kind == UpdateKind::kFeedGap) is_after_state_ |= symbol_row_count_ != 0;
     if ((row.update.flags & kRefreshFlag) == 0) return false;
-    const std::pair field(std::string(row.symbol.get_text()),
-                          kind == UpdateKind::kTradeSummary ? UpdateKind::kTrade : kind);
+    const std::pair field(std::string(row.symbol.get_text()), detail::has_trade(kind) ? UpdateKind::kTrade : kind);
     if (!is_after_state_) is_after_state_ = !state_fields_.insert(field).second;
     return is_after_state_ && kind != UpdateKind::kDefinition && state_fields_.contains(field);
   }
@@ -199,7 +207,7 @@ class CsvTrace final : public BufferedTrace {
           "its first {} rows only restate values, so its start time is unknown; read it from a file instead of a pipe",
           kMaxOpeningRowCount));
     }
-    CsvTrace scanner(ByteStream(file), {.csv = options_.csv});
+    CsvTrace scanner(ByteStream(file), {.csv = options_.csv}, CsvUse::kOnlyInput);
     while (scanner.is_opening_ && scanner.table_.read_row()) static_cast<void>(scanner.parse_row());
     start_time_ns_ = scanner.start_time_ns_;
     change_time_ns_ = scanner.change_time_ns_;
@@ -219,7 +227,20 @@ class CsvTrace final : public BufferedTrace {
     order_.prefetch_update(row.update);
   }
 
+  [[noreturn]] void throw_merge_error() const {
+    table_.get_file().throw_error(
+        "this CSV cannot be merged, because it opens with a state or has scheduled_time_ns, as that of a recording, "
+        "a binary feed file or a range does, and cannot show whether updates are missing before it; name the "
+        "recordings or the original "
+        "inputs in one command instead, write ranges as binary feed files, or join the pieces of a split file with "
+        "cat");
+  }
+
   void check_order(const Row& row) {
+    if (row.scheduled_time_ns) {
+      if (std::exchange(last_scheduled_time_ns_, *row.scheduled_time_ns) <= *row.scheduled_time_ns) return;
+      throw_order_error(row.line_number, "the previous row has a later scheduled time", kScheduledTime);
+    }
     const RowOrderChecker::Result result = order_.check_update(row.update);
     if (result == RowOrderChecker::Result::kReversed)
       throw_order_error(row.line_number, "the row replaces a value of its symbol that is more than 1 s newer");
@@ -232,9 +253,10 @@ class CsvTrace final : public BufferedTrace {
     }
   }
 
-  [[noreturn]] void throw_order_error(std::size_t line_number, std::string_view reason) const {
+  [[noreturn]] void throw_order_error(std::size_t line_number, std::string_view reason,
+                                      CsvColumn column = kTime) const {
     throw OrderError(fmt::format("{}: {}; sort the rows by {}, oldest first, or set keep_row_order (--keep-row-order)",
-                                 table_.format_location(line_number, kTime), reason, table_.get_column_name(kTime)));
+                                 table_.format_location(line_number, column), reason, table_.get_column_name(column)));
   }
 
   // A warning and no error, because times may count from any origin.
@@ -244,6 +266,16 @@ class CsvTrace final : public BufferedTrace {
   }
 
   // An exponent is refused, because a spreadsheet that writes 1.38112E+18 has dropped digits.
+  static std::optional<std::int64_t> parse_numeric_time(std::string_view text, int scale_digits) {
+    if (has_exponent(text) || (scale_digits == 0 && text.ends_with(".000"))) return std::nullopt;
+    return parse_decimal(text, scale_digits);
+  }
+
+  std::int64_t parse_scheduled_time() const {
+    if (const auto time_ns = parse_numeric_time(table_.get_text(kScheduledTime), 0)) return *time_ns;
+    table_.throw_value_error(kScheduledTime, "expected an integer below 2^63 with no exponent or digit grouping");
+  }
+
   std::int64_t parse_time() const {
     const std::string_view text = table_.get_text(kTime);
     const std::optional<int> scale_digits = table_.get_time_scale_digits();
@@ -253,8 +285,7 @@ class CsvTrace final : public BufferedTrace {
                                "expected an ISO 8601 time such as 2024-01-02T09:30:00.25Z; a column of numbers needs "
                                "the name time_s, time_ms, time_us or time_ns");
     }
-    const auto time_ns = parse_decimal(text, *scale_digits);
-    if (time_ns && !has_exponent(text) && (scale_digits != 0 || !text.ends_with(".000"))) return *time_ns;
+    if (const auto time_ns = parse_numeric_time(text, *scale_digits)) return *time_ns;
     if (const std::string message = table_.describe_time_unit_mismatch(); !message.empty())
       table_.throw_value_error(kTime, message);
     table_.throw_value_error(kTime,
@@ -302,12 +333,10 @@ class CsvTrace final : public BufferedTrace {
     return make_trade(0, time_ns, trade, {parse_code(kConditionFlags), parse_aggressor_side(), parse_code(kVenueId)});
   }
 
-  // Without a volume it is a trade with the refresh flag.
   Update parse_trade_summary(std::int64_t time_ns) {
     if (table_.has_column(kVolume) && is_missing(table_.get_text(kVolume))) {
-      Update trade = parse_trade(time_ns);
-      trade.flags |= kRefreshFlag;
-      return trade;
+      const Update report = parse_trade(time_ns);
+      return report.kind == UpdateKind{} ? report : make_last_trade(0, time_ns, report.trade);
     }
     Trade trade{parse_price(kPrice), parse_size(kSize)};
     if (trade == Trade{}) trade.price = kNoPrice;
@@ -431,6 +460,7 @@ class CsvTrace final : public BufferedTrace {
   }
 
   FileOptions options_;
+  bool is_first_row_of_merge_;
   int size_scale_digits_;
   CsvTable table_;
   SymbolIndex symbols_;
@@ -446,6 +476,7 @@ class CsvTrace final : public BufferedTrace {
   bool is_after_state_ = false;
   std::int64_t state_time_ns_ = 0;             // The newest of the opening state.
   std::int64_t change_time_ns_ = kMaxInteger;  // The earliest of the restatements that are newer.
+  std::int64_t last_scheduled_time_ns_ = std::numeric_limits<std::int64_t>::min();
   std::exception_ptr error_;
   RowOrderChecker order_;
   std::array<bool, kCsvColumnNames.size()> has_warned_{};
@@ -460,8 +491,8 @@ int get_size_scale_digits(double size_scale, std::string_view name) {
   throw std::invalid_argument(fmt::format("{} = {} must be a power of ten from 1e-9 to 1e18", name, size_scale));
 }
 
-std::unique_ptr<Trace> open_csv_trace(ByteStream stream, const FileOptions& options) {
-  return std::make_unique<CsvTrace>(std::move(stream), options);
+std::unique_ptr<Trace> open_csv_trace(ByteStream stream, const FileOptions& options, CsvUse use) {
+  return std::make_unique<CsvTrace>(std::move(stream), options, use);
 }
 
 }  // namespace furlong

@@ -38,12 +38,13 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
                    format_side_size(quote.ask_price, quote.ask_size));
     return CsvColumn::kAskSize;
   }
-  if (update.kind == UpdateKind::kTrade) {
+  if (update.kind == UpdateKind::kTrade || update.kind == UpdateKind::kLastTrade) {
     const auto& [trade, details] = update.trade_report;
     // A restated trade adds no volume, also for a program that does not know update_flags.
-    const std::string_view kind = (update.flags & kRefreshFlag) != 0 ? "trade_summary" : "trade";
+    const bool is_new = update.kind == UpdateKind::kTrade && (update.flags & kRefreshFlag) == 0;
+    const std::string_view kind = is_new ? "trade" : "trade_summary";
     fmt::format_to(output, FMT_COMPILE("{},,,,,{},{}"), kind, format_price(trade.price), trade.size);
-    if (details == TradeDetails{}) return CsvColumn::kSize;
+    if (!is_new || details == TradeDetails{}) return CsvColumn::kSize;
     const auto side = static_cast<std::size_t>(details.aggressor_side);
     fmt::format_to(output, ",,,{},{},{}", side < kCsvSideNames.size() ? kCsvSideNames[side] : "", details.venue,
                    details.conditions);
@@ -79,12 +80,26 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
 // row. So this class follows both, and adds the rows that keep them equal.
 class CsvWriter {
  public:
-  explicit CsvWriter(OutputFile& output) : output_(output) {
-    const std::string header = fmt::format("{}\n", fmt::join(kCsvColumnNames, ","));
-    output.append(std::as_bytes(std::span(header)));
+  CsvWriter(OutputFile& output, bool has_scheduled_times)
+      : output_(output), has_scheduled_times_(has_scheduled_times) {}
+
+  // Returns the number of data rows.
+  std::uint64_t write_trace(Trace& trace) {
+    const std::int64_t start_time_ns = trace.get_start_time_ns();
+    visit_trace(trace, [&](std::int64_t time_ns, const Update& update) {
+      write_update(add_times(start_time_ns, time_ns), update);
+    });
+    flush_definition();
+    if (row_count_ == 0) write_header();
+    output_.commit();
+    return row_count_;
   }
 
-  void write_update(const Update& update) {
+ private:
+  void write_update(std::int64_t scheduled_time_ns, const Update& update) {
+    // With scheduled times, a definition that is omitted would play at the next row's.
+    if (has_scheduled_times_ && scheduled_time_ns != scheduled_time_ns_) flush_definition();
+    scheduled_time_ns_ = scheduled_time_ns;
     if (update.kind == UpdateKind::kFeedGap) {
       table_.apply_entry(update);
       symbols_.invalidate_definitions();
@@ -100,14 +115,12 @@ class CsvWriter {
     write_row(previous.symbol, update);
   }
 
-  // Returns the number of data rows.
-  std::uint64_t finish() {
-    flush_definition();
-    output_.commit();
-    return row_count_;
+  void write_header() {
+    const auto names = std::span(kCsvColumnNames).first(kCsvColumnNames.size() - (has_scheduled_times_ ? 0 : 1));
+    const std::string header = fmt::format("{}\n", fmt::join(names, ","));
+    output_.append(std::as_bytes(std::span(header)));
   }
 
- private:
   void write_definition(const InstrumentState& previous, const Update& definition) {
     const bool is_repeated = previous.symbol == definition.symbol;
     if (is_repeated && previous.has_valid(kDefinitionValid)) return;
@@ -121,8 +134,7 @@ class CsvWriter {
         write_row(definition.symbol, update);
       });
     }
-    // A merge takes a restated definition before any other symbol's row as the sign of a whole opening state.
-    const bool opens_state = !has_symbol_row_ && !pending_definition_ && (definition.flags & kRefreshFlag) != 0;
+    const bool opens_state = row_count_ == 0 && !pending_definition_ && opens_with_state(definition);
     if (opens_state || !entry.needs_definition || detail::may_invalidate_instrument(definition))
       return write_row(definition.symbol, definition);
     flush_definition();
@@ -151,34 +163,39 @@ class CsvWriter {
   }
 
   void append_row(const Symbol& symbol, const Update& update) {
+    if (row_count_ == 0) {
+      has_scheduled_times_ |= opens_with_state(update);
+      write_header();
+    }
     row_.clear();
     fmt::format_to(fmt::appender(row_), FMT_COMPILE("{},{},"), update.source_time_ns,
                    symbol == Symbol{} ? "" : format_symbol(symbol));
     auto column = static_cast<std::size_t>(format_values(update, row_));
-    while (++column != kCsvColumnNames.size()) row_.push_back(',');
+    while (column++ != static_cast<std::size_t>(CsvColumn::kUpdateFlags)) row_.push_back(',');
     if (const int flags = update.flags & kCsvFlags; flags != kEndOfEventFlag)
       row_.push_back(static_cast<char>('0' + flags));
+    if (has_scheduled_times_) fmt::format_to(fmt::appender(row_), FMT_COMPILE(",{}"), scheduled_time_ns_);
     row_.push_back('\n');
     output_.append(std::as_bytes(std::span(row_.data(), row_.size())));
     ++row_count_;
-    has_symbol_row_ |= symbol != Symbol{};
   }
 
   OutputFile& output_;
+  bool has_scheduled_times_;
   MarketTable table_;
   SymbolIndex symbols_{kMaxFeedInstruments};  // As the reader will have them.
   std::optional<Update> pending_definition_;  // It needs no row if the next row has its symbol.
   fmt::memory_buffer row_;
   std::uint64_t row_count_ = 0;
-  bool has_symbol_row_ = false;
+  std::int64_t scheduled_time_ns_ = 0;  // Of the current update, on the trace's own clock.
 };
 
 }  // namespace
 
-std::uint64_t write_csv_feed(Trace& trace, OutputFile& output) {
-  CsvWriter writer(output);
-  visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& update) { writer.write_update(update); });
-  return writer.finish();
+std::uint64_t write_csv_feed(Trace& trace, OutputFile& output) { return CsvWriter(output, false).write_trace(trace); }
+
+std::uint64_t write_scheduled_csv_feed(Trace& trace, OutputFile& output) {
+  return CsvWriter(output, true).write_trace(trace);
 }
 
 }  // namespace furlong

@@ -24,6 +24,8 @@ struct FileOptions {
   std::optional<FileTime> begin_time;  // The trace opens with a snapshot of the state at this time.
   std::optional<FileTime> end_time;    // Exclusive.
   std::function<void(std::string_view)> report_warning = [](std::string_view) {};
+  // Called during opening for a recording, a binary feed file or a CSV with scheduled_time_ns.
+  std::function<void()> report_stored_schedule = [] {};
 };
 
 }  // namespace furlong

@@ -23,8 +23,7 @@ struct TraceInput {
 
 // In both functions, `inputs` is not empty and is sorted by start_time_ns.
 
-// Interleaves CSV and DBN files by time, gives each symbol one id, and applies an OverlapFilter. If a file
-// opens with a state that contradicts the end of an earlier one, the time in between is stale and a gap.
+// Interleaves CSV and DBN files by time, gives each symbol one id, and applies an OverlapFilter.
 [[nodiscard]] std::unique_ptr<Trace> merge_inputs(std::vector<TraceInput> inputs, const FileOptions& options);
 
 // Joins recordings and binary feed files, each of which holds the whole state. Unless a file is the next part of the

@@ -18,7 +18,7 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
     const Trade trade = state.has_valid(kTradeValid) ? state.last_trade : Trade{kNoPrice, 0};
     updates[count++] = make_trade_summary(instrument_id, state.trade_time_ns, {trade, state.volume});
   } else if (state.has_valid(kTradeValid)) {  // A trade summary would validate the volume.
-    updates[count++] = make_trade(instrument_id, state.trade_time_ns, state.last_trade);
+    updates[count++] = make_last_trade(instrument_id, state.trade_time_ns, state.last_trade);
   }
   const unsigned user_kinds = state.has_valid(kUserValuesValid) ? state.user_kinds : 0;
   const std::span field_updates(updates.data(), count);
@@ -32,11 +32,6 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
     const UserValue value = user_values.get_value(instrument_id, kind_index);
     emit_refresh(make_user_update(instrument_id, value.source_time_ns, kind_index, value.payload));
   });
-}
-
-bool can_restate(const Update& update) noexcept {
-  return (update.flags & kRefreshFlag) != 0 || update.kind == UpdateKind::kDefinition ||
-         update.kind == UpdateKind::kInvalidation || update.kind == UpdateKind::kFeedGap;
 }
 
 void MarketTable::apply_special(const Update& entry) {
@@ -116,7 +111,7 @@ void MarketTable::restate_fields(std::uint32_t instrument_id, const InstrumentSt
                                  const EmitFunction& emit) const {
   const auto emit_with_time = [&](Update update) {
     if (update.kind == UpdateKind::kStatus) update.source_time_ns = get_status_time_ns(instrument_id);
-    if (update.kind == UpdateKind::kDefinition) update.source_time_ns = 0;  // A time there is the start of a range.
+    if (update.kind == UpdateKind::kDefinition) update.source_time_ns = 0;  // The table does not have it.
     emit(update);
   };
   restate_instrument(instrument_id, state, std::ref(emit_with_time), user_values_);

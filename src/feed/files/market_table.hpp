@@ -18,9 +18,6 @@ using EmitFunction = std::function<void(const Update&)>;
 // What a definition makes valid in a session that has had no feed gap.
 inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid | kVolumeValid;
 
-// Whether `update` is of a kind that a restated state can have.
-[[nodiscard]] bool can_restate(const Update& update) noexcept;
-
 // The flags of a definition that leaves these of kInitialFields invalid.
 [[nodiscard]] constexpr std::uint8_t get_unknown_field_flags(std::uint8_t fields) noexcept {
   return ((fields & kStatusValid) != 0 ? detail::kUnknownStatusFlag : 0) |

@@ -29,8 +29,8 @@ bool is_native_format(ByteStream& stream) {
 }
 
 // For any format but DBN.
-std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options) {
-  if (!is_native_format(stream)) return open_csv_trace(std::move(stream), options);
+std::unique_ptr<Trace> open_stream(ByteStream stream, const FileOptions& options, CsvUse csv_use = CsvUse::kMerged) {
+  if (!is_native_format(stream)) return open_csv_trace(std::move(stream), options, csv_use);
   const auto version = read_unaligned<std::uint32_t>(stream.peek_bytes(12), 8);
   if (version == kBlockFormatVersion) return std::make_unique<BlockFileTrace>(std::move(stream), options);
   if (version != 1) stream.get_file().throw_error(fmt::format("unsupported version={}; expected 1 or 2", version));
@@ -89,6 +89,7 @@ std::unique_ptr<Trace> combine_inputs(std::vector<TraceInput> inputs, bool is_na
   std::ranges::stable_sort(inputs, {}, &TraceInput::start_time_ns);
   const bool is_single = inputs.size() == 1;
   if (!is_native) return is_single ? inputs.front().open_trace() : merge_inputs(std::move(inputs), options);
+  options.report_stored_schedule();
   reject_date_without_clock(inputs.front(), options.begin_time);
   reject_date_without_clock(inputs.front(), options.end_time);
   std::string name = inputs.front().file.name + (is_single ? "" : " to " + inputs.back().file.name);
@@ -124,7 +125,7 @@ std::unique_ptr<Trace> combine_files(std::span<const InputFile> files, const Fil
       dbn_inputs.push_back({file, stays_open ? std::optional(std::move(stream)) : std::nullopt});
       continue;
     }
-    if (files.size() == 1 && !*is_native) return open_stream(std::move(stream), options);
+    if (files.size() == 1 && !*is_native) return open_stream(std::move(stream), options, CsvUse::kOnlyInput);
     auto trace = open_stream(std::move(stream), options);
     if (files.size() == 1 || !is_empty_feed(*trace))
       inputs.push_back(make_input(file, std::move(trace), stays_open, options));

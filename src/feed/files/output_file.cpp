@@ -32,7 +32,7 @@ bool check_existing_output(const std::string& path, bool should_overwrite) {
   return true;
 }
 
-OutputFile::OutputFile(std::string path, WriteMode mode, bool should_overwrite)
+OutputFile::OutputFile(std::string path, WriteMode mode, bool should_overwrite, unsigned permissions)
     : path_(std::move(path)), should_overwrite_(should_overwrite), buffer_(kBufferSize) {
   const bool exists = check_existing_output(path_, should_overwrite);
   // Truncation would disturb a process that replays the old file, and after unlink the creation could fail.
@@ -40,7 +40,7 @@ OutputFile::OutputFile(std::string path, WriteMode mode, bool should_overwrite)
   std::filesystem::path open_path = path_;
   if (is_replaced_now) open_path.replace_filename("." + open_path.filename().string());  // No pattern matches it.
   if (is_replaced_now || mode == WriteMode::kAtomic) open_path += fmt::format(".{}.partial", getpid());
-  descriptor_ = open(open_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
+  descriptor_ = open(open_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions);
   if (descriptor_ < 0) throw_errno("create");
   if (mode == WriteMode::kAtomic) temporary_path_ = open_path;
   if (!is_replaced_now || std::rename(open_path.c_str(), path_.c_str()) == 0) return;

@@ -18,11 +18,15 @@ enum class WriteMode : std::uint8_t {
   kInPlace,  // What was flushed remains if the process is killed.
 };
 
+// Permissions before the umask. As with a segment, other users cannot read a private file.
+inline constexpr unsigned kPublicPermissions = 0666;
+inline constexpr unsigned kPrivatePermissions = 0640;
+
 // A buffered output file. Every failure, a full disk included, throws std::runtime_error with the path.
 class OutputFile {
  public:
   // An existing file is an error unless should_overwrite.
-  OutputFile(std::string path, WriteMode mode, bool should_overwrite);
+  OutputFile(std::string path, WriteMode mode, bool should_overwrite, unsigned permissions = kPrivatePermissions);
   OutputFile(const OutputFile&) = delete;
   OutputFile& operator=(const OutputFile&) = delete;
   ~OutputFile();

@@ -9,7 +9,7 @@
 #include "feed/escaped_literal.hpp"
 #include "feed/files/timestamp.hpp"
 #include "feed/trace.hpp"
-#include "furlong/instrument_state.hpp"
+#include "furlong/detail/apply_update.hpp"
 
 namespace furlong {
 namespace {
@@ -30,8 +30,7 @@ std::string describe_row(const Update& update, const Symbol& symbol) {
 
 // Whether both can set the same field.
 bool are_related(UpdateKind left, UpdateKind right) noexcept {
-  const auto is_trade = [](UpdateKind kind) { return kind == UpdateKind::kTrade || kind == UpdateKind::kTradeSummary; };
-  return left == right || (is_trade(left) && is_trade(right)) || left == UpdateKind::kInvalidation ||
+  return left == right || (detail::has_trade(left) && detail::has_trade(right)) || left == UpdateKind::kInvalidation ||
          right == UpdateKind::kInvalidation;
 }
 

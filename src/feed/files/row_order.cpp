@@ -27,6 +27,7 @@ RowOrderChecker::Result RowOrderChecker::check_update(const Update& update) {
     case UpdateKind::kQuote:
       return check_value(values[kQuote], update, payload);
     case UpdateKind::kTrade:
+    case UpdateKind::kLastTrade:
       return check_value(values[kTrade], update, {payload[0], payload[1], 0});
     case UpdateKind::kStatus:
       return check_value(values[kStatus], update, payload);

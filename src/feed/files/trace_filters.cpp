@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <stdexcept>
 #include <utility>
-#include <vector>
 
 #include "feed/files/instrument_id_map.hpp"
 #include "feed/files/market_table.hpp"
@@ -11,8 +10,6 @@
 
 namespace furlong {
 namespace {
-
-constexpr std::size_t kMaxLookaheadCount = 1U << 20U;
 
 class RangeTrace final : public BufferedTrace {
  public:
@@ -36,68 +33,24 @@ class RangeTrace final : public BufferedTrace {
     }
     if (!has_state) return;
     append_entry(0, make_freshness_marker(table.is_live()));
-    const TraceBlock restatements = append_state(table);
+    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
     if (table.has_former_symbols()) table_ = std::move(table);
-    for (std::size_t index = 0; index < restatements.updates.size(); ++index)
-      append_input_entry(restatements.times_ns[index], restatements.updates[index]);
   }
 
   std::int64_t get_start_time_ns() override { return start_time_ns_; }
 
  private:
-  // A CSV has only source times, so the first definition, or else the feed gap, carries the start if that is after all
-  // of the state's. Returns the entries that find_source_start_ns has read.
-  [[nodiscard]] TraceBlock append_state(const MarketTable& table) {
-    std::vector<Update> entries;
-    std::int64_t newest_time_ns = 0;
-    table.emit_snapshot([&](const Update& entry) {
-      entries.push_back(entry);
-      if (!is_marker(entry.kind)) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
-    });
-    TraceBlock restatements;
-    const std::int64_t time_ns = find_source_start_ns(newest_time_ns, restatements);
-    auto carrier = std::ranges::find(entries, UpdateKind::kDefinition, &Update::kind);
-    if (carrier == entries.end()) carrier = std::ranges::find(entries, UpdateKind::kFeedGap, &Update::kind);
-    if (carrier != entries.end() && time_ns > newest_time_ns) carrier->source_time_ns = time_ns;
-    for (const Update& entry : entries) append_entry(0, entry);
-    return restatements;
-  }
-
-  // The range's start on the source's clock, which can be ahead of the schedule's or behind it. At most newest_time_ns
-  // if that is unknown. Only a new update shows the clock, so this moves the entries before the first one to
-  // `restatements`.
-  std::int64_t find_source_start_ns(std::int64_t newest_time_ns, TraceBlock& restatements) {
-    const std::int64_t limit_ns = start_time_ns_ > newest_time_ns ? start_time_ns_ : INT64_MAX;
-    std::int64_t time_ns = 0;
-    for (; input_.has_entry(); input_.advance()) {
-      const Update& next = input_.get_entry();
-      if (!is_marker(next.kind) && (next.flags & kRefreshFlag) == 0 &&
-          (!can_restate(next) || next.source_time_ns > newest_time_ns)) {
-        if (next.source_time_ns <= newest_time_ns) return time_ns;
-        const std::int64_t elapsed_ns =
-            std::min(input_.get_time_ns() - begin_ns_, next.source_time_ns - newest_time_ns - 1);
-        return std::min(limit_ns, next.source_time_ns - elapsed_ns);
-      }
-      if (!is_marker(next.kind) && next.source_time_ns >= start_time_ns_) time_ns = start_time_ns_;
-      if (input_.get_time_ns() >= end_ns_ || restatements.updates.size() == kMaxLookaheadCount) break;
-      restatements.append(input_.get_time_ns(), next);
-    }
-    return time_ns;
-  }
-
-  void append_input_entry(std::int64_t time_ns, Update entry) {
-    if (table_) table_->apply_and_flag_entry(entry);
-    append_entry(time_ns - begin_ns_, entry);
-  }
-
   bool decode_next() override {
     if (!input_.has_entry()) return false;
     if (input_.get_time_ns() >= end_ns_) {
       if (check_rest_) std::exchange(check_rest_, nullptr)(input_.get_trace());
       return false;
     }
-    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance())
-      append_input_entry(input_.get_time_ns(), input_.get_entry());
+    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance()) {
+      Update entry = input_.get_entry();
+      if (table_) table_->apply_and_flag_entry(entry);
+      append_entry(input_.get_time_ns() - begin_ns_, entry);
+    }
     return true;
   }
 
@@ -157,11 +110,7 @@ class FlatTrace final : public BufferedTrace {
       has_input_gap_ = true;
       emit_feed_gap(get_missing_count(entry));
     } else if (!is_marker(entry.kind)) [[likely]] {
-      if (is_inside_snapshot_) {
-        snapshot_entries_.push_back(entry);
-      } else {
-        append_entry(input_.get_time_ns(), entry);
-      }
+      append_update(entry);
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
       if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry.instrument_id);
@@ -173,21 +122,14 @@ class FlatTrace final : public BufferedTrace {
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
       is_inside_snapshot_ = false;
-      flush_snapshot();
     }
   }
 
-  // A definition's time is the start of a range if it is after all others. Files of release 0.3 have the quote's there.
-  void flush_snapshot() {
-    std::int64_t newest_time_ns = 0;
-    for (const Update& entry : snapshot_entries_) {
-      if (entry.kind != UpdateKind::kDefinition) newest_time_ns = std::max(newest_time_ns, entry.source_time_ns);
-    }
-    for (Update& entry : snapshot_entries_) {
-      if (entry.kind == UpdateKind::kDefinition && entry.source_time_ns <= newest_time_ns) entry.source_time_ns = 0;
-      append_entry(input_.get_time_ns(), entry);
-    }
-    snapshot_entries_.clear();
+  void append_update(Update update) {
+    if (is_inside_snapshot_ && update.kind == UpdateKind::kTrade)  // As release 0.3 recorded it.
+      update.kind = UpdateKind::kLastTrade;
+    append_entry(input_.get_time_ns(), update);
+    output_time_ns_ = input_.get_time_ns();
   }
 
   void convert_freshness(const Update& marker) {
@@ -201,10 +143,10 @@ class FlatTrace final : public BufferedTrace {
 
   void emit_feed_gap(std::uint64_t missing_count) {
     if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
-    flush_snapshot();
+    // Without freshness markers, only the gap can end the old values at the start of the stale period before it.
+    output_time_ns_ = std::max(output_time_ns_, std::min(stale_since_ns_ + 1, input_.get_time_ns()));
     const std::int64_t source_time_ns = input_.get_entry().source_time_ns;
-    append_entry(input_.get_time_ns(),
-                 make_feed_gap(source_time_ns != 0 ? source_time_ns : source_time_ns_, missing_count));
+    append_entry(output_time_ns_, make_feed_gap(source_time_ns != 0 ? source_time_ns : source_time_ns_, missing_count));
     has_output_gap_ = true;
     has_valid_fields_ = false;
   }
@@ -222,8 +164,8 @@ class FlatTrace final : public BufferedTrace {
   TraceCursor input_;
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
-  MarketTable table_;                     // The input's state, while needs_defaults().
-  std::vector<Update> snapshot_entries_;  // Not appended yet.
+  MarketTable table_;                // The input's state, while needs_defaults().
+  std::int64_t output_time_ns_ = 0;  // Of the last update or feed gap.
   std::int64_t source_time_ns_ = 0;
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
