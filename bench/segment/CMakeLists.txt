@@ -1,0 +1,5 @@
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  return()
+endif()
+add_executable(writer_cost writer_cost.cpp)
+target_link_libraries(writer_cost PRIVATE furlong_bench_common furlong::segment)
