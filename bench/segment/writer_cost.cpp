@@ -34,7 +34,7 @@ const std::map<std::string, TrafficOptions> kWorkloads{
 
 struct Settings {
   std::vector<std::string> workloads{"zipf", "uniform", "user-1", "user-11", "definitions"};
-  std::vector<std::string> stages{"stores", "writer"};
+  std::vector<std::string> stages{"stores", "ring", "table", "writer"};
   std::vector<std::uint64_t> batch_sizes{1, 8, 36, 300};
   int reader_count = 0;
   int round_count = 15;
@@ -98,6 +98,70 @@ class LineStores {
   std::uint64_t position_ = 0;
 };
 
+// A RingWriter without a table.
+class RingStage {
+ public:
+  void write_batch(std::span<const Update> updates) noexcept {
+    const auto get_update = [&](std::uint64_t index) { return TimedUpdateView{updates[index], 1}; };
+    const auto get_key = [](std::uint64_t /*index*/, const Update& update) { return update.instrument_id + 1; };
+    while (!updates.empty()) {
+      updates = updates.subspan(call_with_widest_vectors([&](auto width) {
+        return writer_.append_run<width>(std::min(updates.size(), writer_.get_max_run_size()), writer_.get_position(),
+                                         get_update, get_key);
+      }));
+      writer_.commit();
+    }
+  }
+
+ private:
+  HugePageVector<Slot> slots_ = HugePageVector<Slot>(kRingSlots);
+  HugePageVector<std::uint64_t> index_ = HugePageVector<std::uint64_t>(kRingSlots / 2);
+  std::uint64_t cursor_ = 0;
+  RingWriter writer_{{slots_.data(), index_.data(), &cursor_, kRingSlots}, 0};
+};
+
+// A TableWriter without a ring. It includes the copy of each record that a ring stages, and trails by kLag of them.
+class TableStage {
+ public:
+  TableStage(const TrafficOptions& options, const SegmentWriter& source)
+      : rows_{.row_count = options.instrument_count, .user_kind_count = options.user_kind_count},
+        memory_(std::size_t{rows_.row_count} * rows_.row_size / sizeof(TableEntry) + 1) {
+    rows_.bytes = reinterpret_cast<std::byte*>(memory_.data());
+    writer_.emplace(rows_, &log_);
+    std::vector<InstrumentState> entries(options.instrument_count);
+    for (std::uint32_t index = 0; index < entries.size(); ++index) entries[index] = source.get_entry(index);
+    writer_->install_entries(entries, {}, {});
+  }
+
+  void write_batch(std::span<const Update> updates) noexcept {
+    const TableWriter::Prefetcher table = writer_->get_prefetcher();
+    for (std::size_t first_index = 0; first_index < updates.size(); first_index += kLag) {
+      std::uint64_t position = position_;
+      for (const Update& update : updates.subspan(first_index, std::min(kLag, updates.size() - first_index))) {
+        table.prefetch_row(update.instrument_id, update.kind);
+        RecordLine& record = staged_[position++ % staged_.size()];
+        WordLine<kPortableWidth>::load<sizeof(Update) / 8>(&update).store<kWordsPerLine>(&record);
+        record.sequence = position;
+      }
+      position_ = position;
+      while (writer_->get_position() + kLag < position) {
+        const auto records = std::span(staged_).subspan(writer_->get_position() % staged_.size());
+        writer_->apply_records(records.first(std::min(records.size(), position - kLag - writer_->get_position())));
+      }
+    }
+  }
+
+ private:
+  static constexpr std::size_t kLag = 64;
+
+  std::array<RecordLine, 4 * kLag> staged_{};
+  ChangeLog log_{};
+  TableRows rows_;
+  HugePageVector<TableEntry> memory_;
+  std::optional<TableWriter> writer_;
+  std::uint64_t position_ = 0;
+};
+
 // Returns the ns for each update. Without idle_ns, a chunk has as many batches as make the clock's cost negligible.
 template <typename WriteBatch>
 double time_round(const TscClock& clock, Traffic& traffic, std::uint64_t batch_size, std::int64_t idle_ns,
@@ -124,7 +188,10 @@ void measure_workload(const std::string& workload, const Settings& settings, con
   const auto host = std::make_unique<Host>(options);
   SegmentWriter& writer = host->get_writer();
   LineStores stores;
+  RingStage ring;
+  TableStage table(options, writer);
   std::vector<std::jthread> readers;
+  readers.reserve(settings.reader_count);
   for (int index = 0; index < settings.reader_count; ++index)
     readers.emplace_back(follow_ring, std::cref(host->get_view()), cpus.at(index + 1));
 
@@ -134,6 +201,8 @@ void measure_workload(const std::string& workload, const Settings& settings, con
     };
     const auto time_stage = [&](const std::string& stage) {
       if (stage == "stores") return time_batches([&](std::span<const Update> batch) { stores.write_batch(batch); });
+      if (stage == "ring") return time_batches([&](std::span<const Update> batch) { ring.write_batch(batch); });
+      if (stage == "table") return time_batches([&](std::span<const Update> batch) { table.write_batch(batch); });
       return time_batches([&](std::span<const Update> batch) {
         writer.append_updates(batch, 1);
         writer.commit();
@@ -164,7 +233,7 @@ int main(int argc, char** argv) try {
   CLI::App app("The segment writer's ns for each update");
   app.option_defaults()->always_capture_default()->delimiter(',');
   app.add_option("--workloads", settings.workloads)->check(CLI::IsMember(kWorkloads));
-  app.add_option("--stages", settings.stages)->check(CLI::IsMember({"stores", "writer"}));
+  app.add_option("--stages", settings.stages)->check(CLI::IsMember({"stores", "ring", "table", "writer"}));
   app.add_option("--batches", settings.batch_sizes, "Updates in a commit")->check(CLI::Range(1, 65'536));
   app.add_option("--readers", settings.reader_count, "Threads that poll the ring, each on a CPU of its own");
   app.add_option("--rounds", settings.round_count)->check(CLI::PositiveNumber);

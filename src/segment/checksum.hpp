@@ -7,7 +7,7 @@
 #include "segment/seqlock.hpp"
 
 // The checksum of a segment's parts: a seed, XORed with each word rotated by its index. It detects every change within
-// one word. It is linear, so a writer adjusts it by what it changes (journal/bug-damaged-segment.md).
+// one word. It is linear, so a writer adjusts it by what it changes (journal/bugs/damaged-segment.md).
 namespace furlong {
 
 // Never zero, so that zeroed memory is damaged. `index` is an instrument id, a ring position or a list index.
@@ -26,6 +26,15 @@ template <typename Value>
 #pragma GCC unroll 16
   for (std::size_t index = 0; index < sizeof(Value) / 8; ++index)
     checksum ^= get_checksum_term(read_word(&value, index), first_word_index + index);
+  return checksum;
+}
+
+// The terms of the shared words from begin_index to below end_index.
+[[nodiscard]] inline std::uint64_t fold_shared_words(const std::uint64_t* words, std::size_t begin_index,
+                                                     std::size_t end_index) noexcept {
+  std::uint64_t checksum = 0;
+  for (std::size_t index = begin_index; index < end_index; ++index)
+    checksum ^= get_checksum_term(load_shared(words[index], std::memory_order_relaxed), index);
   return checksum;
 }
 

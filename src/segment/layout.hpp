@@ -7,28 +7,28 @@
 #include <span>
 
 #include "furlong/clock.hpp"
-#include "furlong/instrument_state.hpp"
 #include "os/clock_identity.hpp"
-#include "segment/checksum.hpp"
+#include "segment/checkpoint.hpp"
 #include "segment/former_symbol.hpp"
-#include "segment/seqlock.hpp"
-#include "segment/slot.hpp"
+#include "segment/ring/ring_view.hpp"
+#include "segment/state/change_log.hpp"
 #include "segment/stream_state.hpp"
 
-// The bytes of a segment: header, ring, id index, state table, user values, former symbols.
-// docs/segment-format.md is the contract.
+// The bytes of a segment: a header, and the regions that it lists. docs/segment-format.md is the contract, and says how
+// to extend each struct without a new version.
 namespace furlong {
 
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::uint64_t kSegmentMagic = 0x4745'5347'4C52'5546;  // "FURLGSEG"
-inline constexpr std::uint32_t kSegmentFormatVersion = 5;
+inline constexpr std::uint32_t kSegmentFormatVersion = 6;
 inline constexpr std::uint64_t kMinRingSlots = 16;
 inline constexpr std::uint64_t kMaxRingSlots = std::uint64_t{1} << 28U;
-inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << 24U) - 2;
+inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << kIndexKeyBits) - 2;
 inline constexpr std::int64_t kMaxAgeLimitNs = 86'400 * kSecondNs;
+static_assert(kMinRingSlots % kKeysPerIndexLine == 0);
 
-// Constant for the lifetime of a segment file, except that a new writer sets max_age_ns.
+// Constant for the lifetime of a segment file, except that a new writer sets max_age_ns and site_id.
 struct SegmentGeometry {
   std::uint64_t magic = kSegmentMagic;
   std::uint32_t format_version = kSegmentFormatVersion;
@@ -38,89 +38,77 @@ struct SegmentGeometry {
   std::int64_t max_age_ns = 0;
   ClockIdentity clock;  // Of the times in the segment.
   std::uint64_t user_kind_count = 0;
+  std::uint32_t partition_index = 0;  // A segment holds one partition of its stream.
+  std::uint32_t partition_count = 1;
+  std::uint64_t site_id = 0;  // hash_text of the name of the host's site, or 0.
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 
 struct StoredGeometry {
   SegmentGeometry geometry;
-  std::uint64_t geometry_checksum = 0;  // Without max_age_ns.
+  std::array<std::uint64_t, 30 - sizeof(SegmentGeometry) / 8> spare_words{};  // For fields of later releases.
+  std::uint64_t geometry_checksum = 0;  // Of the words above without max_age_ns, and of the regions.
   std::uint64_t max_age_checksum = 0;
   friend bool operator==(const StoredGeometry&, const StoredGeometry&) = default;
 };
 
-// state.sequence is the version.
-struct alignas(128) TableEntry {
-  InstrumentState state;
-  std::uint64_t checksum = 0;  // Of `state`, and of the user values that state.user_kinds names.
-};
-static_assert(sizeof(TableEntry) == 128);
+// A reader ignores the kinds that it does not know.
+enum class RegionKind : std::uint64_t { kNone, kSlots, kIdIndex, kTable, kFormerSymbols };
 
-// What a writer needs to complete a change in which its predecessor died. No reader loads it.
-struct ChangeLog {
-  // The last changed entry before that change. Its version is kWriteInProgress if no change follows the checkpoint.
-  // The replacement of a valid quote logs only the words that it changes.
-  TableEntry entry;
-  // The same for the last changed user value.
-  UserValue user_value;
-  std::uint64_t user_kind_index;
-  // Of the last epoch record, which the records of its description follow.
-  struct EpochDescription {
-    Epoch epoch;
-    EpochStart start;
-  };
-  Checksummed<EpochDescription> epoch;
+// An array in the segment.
+struct Region {
+  RegionKind kind = RegionKind::kNone;
+  std::uint64_t offset = 0;
+  std::uint64_t element_count = 0;
+  std::uint32_t element_size = 0;  // Of the writer's struct.
+  std::uint32_t stride = 0;
+  friend bool operator==(const Region&, const Region&) = default;
+};
+using RegionList = std::array<Region, 16>;
+
+// Of the last epoch record, which the records of its description follow.
+struct EpochDescription {
+  Epoch epoch;
+  EpochStart start;
 };
 
 // Groups are 128 bytes apart because processors fetch cache lines in pairs.
 struct SegmentHeader : StoredGeometry {
-  alignas(128) std::uint64_t cursor;      // Every position below it is committed.
   alignas(128) std::uint64_t generation;  // Odd while the table is not usable.
+  alignas(128) std::uint64_t cursor;      // Every position below it is committed.
   // The table includes every record before checkpoint number n, which is in checkpoints[n % 2]. With two copies, a
   // writer that dies in one leaves the other.
   alignas(128) std::uint64_t checkpoint_number;
-  alignas(128) std::array<Versioned<Checksummed<StreamState>>, 2> checkpoints;
   // From this ring position on, ids were only added, and none changed its symbol. It counts only while
   // symbol_generation == generation, and its checksum matches.
   alignas(128) std::uint64_t symbol_change_position;
   std::uint64_t symbol_generation;
   std::uint64_t symbol_change_checksum;
   std::uint64_t former_symbol_count;  // It can include those of records after the cursor.
-  ChangeLog change_log;
+  alignas(128) RegionList regions;
+  alignas(128) std::array<Checkpoint<StreamState>, 2> checkpoints;
+  // Only the next writer loads these two.
+  alignas(128) Checksummed<EpochDescription> epoch_description;
+  alignas(256) ChangeLog change_log;
 };
-
-[[nodiscard]] inline std::uint64_t fold_user_value(const UserValue& value, std::uint32_t kind_index) noexcept {
-  return fold_words(value, (sizeof(TableEntry) + kind_index * sizeof(UserValue)) / 8);
-}
-
-// An id index entry is 32 bits, two to a word: (lap << 24) | key, passed through toggle_index_parity. The key is
-// instrument_id + 1 for a plain update, and 0 for a record that every reader must see.
-inline constexpr unsigned kIndexKeyBits = 24;
-inline constexpr std::uint64_t kKeysPerIndexLine = 16;
-static_assert(kMinRingSlots % kKeysPerIndexLine == 0);
-
-// XORs the key's three bytes into the lap byte of each of four entries, so that a damaged one seems to be of another
-// lap. It is its own inverse.
-[[nodiscard]] inline WordPair toggle_index_parity(WordPair pair) noexcept {
-  using Entries [[gnu::vector_size(16)]] = std::uint32_t;
-  const auto entries = reinterpret_cast<Entries>(pair);
-  return reinterpret_cast<WordPair>(entries ^ (entries >> 16U ^ entries >> 8U ^ entries) << kIndexKeyBits);
-}
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
 static_assert(sizeof(SegmentHeader) <= kSegmentHeaderSize);
 
+// The regions of a segment that this build creates, and its size.
+[[nodiscard]] RegionList plan_regions(const SegmentGeometry& geometry) noexcept;
 [[nodiscard]] std::size_t get_segment_size(const SegmentGeometry& geometry) noexcept;
 
 // Throws std::runtime_error unless `geometry` is of this format version and within its limits.
 void validate_geometry(const SegmentGeometry& geometry);
 
-// Stores `geometry` and its checksums. Returns false if `header` had them already.
+// Stores `geometry`, its regions and their checksums. Returns false if `header` had them already.
 bool store_geometry(SegmentHeader& header, const SegmentGeometry& geometry) noexcept;
 
-// Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 128, a segment that has no table yet.
+// Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 256, a segment that has no table yet.
 void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept;
 
-// Typed pointers into a segment, from a private copy of its geometry.
+// Typed pointers into a segment, from a private copy of its geometry and regions.
 class SegmentLayout {
  public:
   SegmentLayout() = default;
@@ -130,33 +118,26 @@ class SegmentLayout {
   [[nodiscard]] const SegmentGeometry& get_geometry() const noexcept { return geometry_; }
   // Takes the current writer's max_age_ns, unless it is damaged. Returns whether that changed it.
   bool refresh_max_age() noexcept;
-  // Whether the header still has get_geometry(), and its checksums.
+  // Whether the header is as this build's store_geometry leaves it for get_geometry().
   [[nodiscard]] bool has_intact_geometry() const noexcept;
+  // Whether this build can write the segment: its regions are those of plan_regions.
+  [[nodiscard]] bool has_planned_regions() const noexcept;
 
  protected:
-  [[nodiscard]] std::uint64_t get_offset(std::uint64_t position) const noexcept {
-    return position & (geometry_.ring_slots - 1);
-  }
-
-  [[nodiscard]] std::uint64_t* get_index_words(std::uint64_t position) const noexcept {
-    return &index_[get_offset(position) / 2];
-  }
-  // The lap bits of both entries of a word. The first lap has number 1, so zeroed memory holds no key.
-  [[nodiscard]] std::uint64_t get_index_laps(std::uint64_t position) const noexcept {
-    return (((position >> lap_shift_) + 1) & 0xFFU) * 0x1'0000'0001 << kIndexKeyBits;
-  }
-  [[nodiscard]] Slot::Lap get_slot_lap(std::uint64_t position) const noexcept {
-    return Slot::Lap(position >> lap_shift_);
+  [[nodiscard]] const RingMemory& get_ring_memory() const noexcept { return ring_memory_; }
+  [[nodiscard]] const TableRows& get_table_rows() const noexcept { return table_rows_; }
+  [[nodiscard]] Checksummed<FormerSymbol>& get_former_symbol(std::uint64_t index) const noexcept {
+    return *reinterpret_cast<Checksummed<FormerSymbol>*>(former_symbols_ + index * former_symbol_stride_);
   }
 
   SegmentGeometry geometry_;
-  unsigned lap_shift_ = 0;
   SegmentHeader* header_ = nullptr;
-  Slot* slots_ = nullptr;
-  std::uint64_t* index_ = nullptr;
-  TableEntry* table_ = nullptr;
-  UserValue* user_values_ = nullptr;  // user_kind_count for each id.
-  Checksummed<FormerSymbol>* former_symbols_ = nullptr;
+
+ private:
+  RingMemory ring_memory_;
+  TableRows table_rows_;
+  std::byte* former_symbols_ = nullptr;
+  std::uint64_t former_symbol_stride_ = 0;
 };
 
 }  // namespace furlong

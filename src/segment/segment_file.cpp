@@ -122,6 +122,7 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
   if (!descriptor.is_open() || pread(descriptor.get(), &existing, sizeof(existing), 0) != sizeof(existing))
     return std::nullopt;
   existing.max_age_ns = geometry.max_age_ns;
+  existing.site_id = geometry.site_id;
   if (existing != geometry ||
       static_cast<std::size_t>(get_file_status(descriptor, path).st_size) != get_segment_size(geometry)) {
     return std::nullopt;
@@ -147,7 +148,8 @@ void SegmentFile::remove_segment(const std::string& path, std::size_t required_b
   }
   try {
     const SegmentFile file(path, descriptor, Mapping::Access::kReadWrite);
-    if (file.view_.has_intact_header()) std::make_unique<SegmentWriter>(file.get_bytes());  // Writes a checkpoint.
+    if (file.view_.has_planned_regions() && file.view_.has_intact_header())
+      std::make_unique<SegmentWriter>(file.get_bytes());  // Writes a checkpoint.
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): another format keeps its last checkpoint.
   }
   constexpr off_t kGenerationOffset = 256;  // In every format.
@@ -201,7 +203,10 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
                                  .ring_slots = options.ring_slots,
                                  .max_age_ns = options.max_age_ns,
                                  .clock = read_clock_identity(),
-                                 .user_kind_count = options.user_kind_count};
+                                 .user_kind_count = options.user_kind_count,
+                                 .partition_index = options.partition_index,
+                                 .partition_count = options.partition_count,
+                                 .site_id = options.site.empty() ? 0 : hash_text(options.site)};
   validate_geometry(geometry);
   const gid_t group_id = find_group_id(options.group);
   std::filesystem::create_directories(options.directory);

@@ -39,6 +39,9 @@ class SegmentFile {
     std::int64_t max_age_ns = 0;
     std::string group;  // Empty: the process's own.
     std::uint32_t user_kind_count = 0;
+    std::uint32_t partition_index = 0;
+    std::uint32_t partition_count = 1;
+    std::string site;  // Empty in a cluster without sites.
   };
 
   // Takes the stream's writer lock for the lifetime of the result. Keeps an existing file of the same geometry, so that

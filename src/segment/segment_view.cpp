@@ -1,59 +1,13 @@
 #include "segment/segment_view.hpp"
 
-#include "core/spin.hpp"
-
 namespace furlong {
-namespace {
-
-// By pairs of words, because the caller's copy of `state` would stall on loads that span two stores.
-void load_entry(const TableEntry& entry, InstrumentState& state) noexcept {
-  constexpr std::size_t kLastWordIndex = sizeof(InstrumentState) / 8 - 1;
-  static_assert(kLastWordIndex % 2 == 0);
-  const auto* const source = reinterpret_cast<const std::uint64_t*>(&entry);
-  auto* const copy = reinterpret_cast<std::byte*>(&state);
-#pragma GCC unroll 8
-  for (std::size_t index = 0; index < kLastWordIndex; index += 2) {
-    const WordPair pair = load_shared_pair(source + index);
-    std::memcpy(copy + 8 * index, &pair, sizeof(pair));
-  }
-  write_word(&state, kLastWordIndex, load_shared(source[kLastWordIndex], std::memory_order_relaxed));
-}
-
-}  // namespace
-
-bool SegmentView::read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept {
-  const TableEntry& entry = table_[instrument_id];
-  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    const std::uint64_t version = begin_read(entry.state.sequence);
-    load_entry(entry, state);
-    std::uint64_t checksum = compute_part_checksum(state, instrument_id);
-    detail::visit_user_kinds(state.user_kinds, [&](std::uint32_t kind_index) {
-      checksum ^= fold_user_value(peek_user_value(instrument_id, kind_index), kind_index);
-    });
-    const std::uint64_t stored_checksum = load_shared(entry.checksum, std::memory_order_relaxed);
-    if (version != kWriteInProgress && validate_read(entry.state.sequence, version))
-      return is_checksum_equal(stored_checksum, checksum);
-    pause_cpu();
-  }
-  return false;
-}
-
-bool SegmentView::wait_for_record(std::uint64_t position, Record& record) const noexcept {
-  for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
-    const SlotStatus status = poll_record(position, record);
-    if (status != SlotStatus::kPending) return status == SlotStatus::kValid;
-    pause_cpu();
-  }
-  return false;
-}
 
 std::optional<StreamState> SegmentView::read_checkpoint() const noexcept {
-  Checksummed<StreamState> state;
+  std::optional<StreamState> state;
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     // Pairs with the store in SegmentWriter::write_checkpoint.
     const std::uint64_t number = load_shared(header_->checkpoint_number, std::memory_order_acquire);
-    if (header_->checkpoints[number % 2].read(number, state))
-      return state.is_intact() ? std::optional(state.value) : std::nullopt;
+    if (header_->checkpoints[number % 2].read(number, state)) return state;
   }
   return std::nullopt;
 }
@@ -112,15 +66,6 @@ bool SegmentView::has_intact_table(std::uint64_t first_id, std::uint64_t end_id)
   }
   return !find_unreadable_entry(first_id, std::min(end_id, checkpoint->instrument_count)) &&
          validate_read(header_->generation, generation);
-}
-
-std::optional<std::uint32_t> SegmentView::find_unreadable_entry(std::uint64_t first_id,
-                                                                std::uint64_t end_id) const noexcept {
-  InstrumentState state;
-  for (std::uint64_t index = first_id; index < std::min<std::uint64_t>(end_id, geometry_.max_instruments); ++index) {
-    if (!read_entry(static_cast<std::uint32_t>(index), state)) return index;
-  }
-  return std::nullopt;
 }
 
 // Subtracts the steps up to the next known position, which is a feed gap or the end of the ring.

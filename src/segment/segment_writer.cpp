@@ -6,23 +6,14 @@ namespace furlong {
 
 SegmentWriter::SegmentWriter(std::span<std::byte> memory)
     : SegmentView(memory),
-      // A checkpoint is never lapped: it trails the newest slot by less than these two together.
-      max_batch_size_(std::min(kMaxBatchSize, geometry_.ring_slots / 4)),
+      // A checkpoint is never lapped: it trails the newest slot by less than this and a batch.
       checkpoint_interval_(std::min<std::uint64_t>(512, geometry_.ring_slots / 4)),
       table_lag_(std::min(kMaxTableLag, geometry_.ring_slots / 32)) {
-  recover_state();
   if (!resume_table()) {
     state_.flags = 0;
     discard_table();
   }
   write_checkpoint();
-}
-
-void SegmentWriter::recover_state() noexcept {
-  const std::uint64_t old_cursor = load_cursor();
-  state_ = read_last_state();
-  cursor_ = table_position_ = state_.ring_position;
-  write_index_lines(old_cursor, cursor_);
 }
 
 void SegmentWriter::stop() noexcept {
@@ -38,7 +29,7 @@ void SegmentWriter::store_former_symbols(std::size_t first_index) noexcept {
   state_.former_symbol_count = symbols.size();
   if (symbols.empty() && header_->former_symbol_count == 0) return;
   for (std::size_t index = first_index; index < symbols.size(); ++index) {
-    SharedStore{}(former_symbols_[index], Checksummed<FormerSymbol>::make(symbols[index], index));
+    SharedStore{}(get_former_symbol(index), Checksummed<FormerSymbol>::make(symbols[index], index));
   }
   end_write(header_->former_symbol_count, symbols.size());
   fence_streamed();  // Pairs with the first load in Slot::read: the count covers every record that was read.
@@ -54,10 +45,10 @@ void SegmentWriter::discard_table() noexcept {
 
 // A dead writer may have begun its slot.
 void SegmentWriter::append_first_record(const Update& update) noexcept {
-  open_slot().prepare_rewrite(get_slot_lap(cursor_), pack_record(update, state_.next_sequence, state_.origin_time_ns));
+  ring_writer_.prepare_rewrite(update, state_.next_sequence, state_.origin_time_ns);
   append_record(update, state_.origin_time_ns);
-  advance_cursor();
-  table_position_ = cursor_;
+  ring_writer_.commit();
+  table_writer_.skip_records(ring_writer_.get_cursor());
 }
 
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
@@ -71,18 +62,16 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   entries = entries.first(entries.size() - position.former_symbol_count);
   store_former_symbols(0);
   // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
-  bool has_same_symbols = table_instrument_count_ != 0 && table_instrument_count_ <= entries.size();
-  for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
-    has_same_symbols &=
-        instrument_id >= table_instrument_count_ || peek_symbol(instrument_id) == entries[instrument_id].symbol;
-    table_writer_.replace_entry(instrument_id, entries[instrument_id], user_values);  // The generation guards it.
-  }
+  const std::uint64_t previous_count = table_writer_.get_instrument_count();
+  bool has_same_symbols = previous_count != 0 && previous_count <= entries.size();
+  for (std::uint32_t instrument_id = 0; has_same_symbols && instrument_id < previous_count; ++instrument_id)
+    has_same_symbols = peek_symbol(instrument_id) == entries[instrument_id].symbol;
+  table_writer_.install_entries(entries, user_values, position.feed_gap);  // The generation guards it.
+  const std::uint64_t cursor = ring_writer_.get_cursor();
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
-  state_ = {position, cursor_, cursor_, clock_bound, flags, epoch_start, cursor_, 0, feed_mark};
+  state_ = {position, cursor, cursor, clock_bound, flags, epoch_start, cursor, 0, feed_mark};
   state_.install_partial_count = position.get_feed_position().partial_update_count;
-  table_feed_gap_ = position.feed_gap;
-  table_instrument_count_ = position.instrument_count;
   directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
   if (!has_same_symbols) mark_symbol_change();
   store_shared(header_->symbol_generation, ++generation_, std::memory_order_relaxed);
@@ -104,10 +93,10 @@ InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id,
       user_values.open_row(instrument_id)[kind_index] = load_user_value(instrument_id, kind_index);
   });
   // Only plain updates, which have keys, can still be missing from the table.
-  for (std::uint64_t position = table_position_; position < cursor_; ++position) {
-    if (staged_keys_[position % kStagedCount] != instrument_id + 1) continue;
-    const Record& record = staged_[position % kStagedCount];
-    detail::apply_update(entry, record.update, record.sequence, table_feed_gap_);
+  for (std::uint64_t position = table_writer_.get_position(); position < ring_writer_.get_cursor(); ++position) {
+    if (ring_writer_.get_staged_key(position) != instrument_id + 1) continue;
+    const Record& record = ring_writer_.get_staged_record(position);
+    detail::apply_update(entry, record.update, record.sequence, table_writer_.get_feed_gap());
     user_values.apply_update(instrument_id, record.update);
   }
   return entry;
@@ -124,7 +113,7 @@ void SegmentWriter::append_heartbeat(std::int64_t origin_time_ns) noexcept {
 void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoch_start, const ClockBound& clock_bound,
                                       std::int64_t origin_time_ns) noexcept {
   commit();  // So that the cursor passes these records together.
-  SharedStore{}(header_->change_log.epoch, Checksummed<ChangeLog::EpochDescription>::make({epoch, epoch_start}));
+  SharedStore{}(header_->epoch_description, Checksummed<EpochDescription>::make({epoch, epoch_start}));
   Update update{.kind = kEpochRecord, .source_time_ns = clock_bound.offset_ns};
   update.payload_words = {epoch.counter, epoch.incarnation, static_cast<std::uint64_t>(clock_bound.valid_until_ns)};
   append_record(update, origin_time_ns);
@@ -179,67 +168,30 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
   resolution.update.reserved = update.reserved;
-  write_slot(resolution.update, origin_time_ns);
-  staged_keys_[position % kStagedCount] = 0;
-  state_.advance(get_staged(position));
+  ring_writer_.append_record(resolution.update, state_.next_sequence, origin_time_ns, kBroadcastKey);
+  state_.advance(ring_writer_.get_staged_record(position));
   // A reader cannot replay across a change of symbol, so its next snapshot must start after it.
   // get_entry relies on the same checkpoint after the other updates without a key.
   if (!is_control(update.kind) && !is_empty_message(update)) next_checkpoint_position_ = 0;
-  if (moves_symbol(resolution.update)) ended_id_ = resolution.ended_id;
+  if (moves_symbol(resolution.update)) table_writer_.set_ended_id(resolution.ended_id);
   if (update.kind == UpdateKind::kDefinition && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
 }
 
 void SegmentWriter::commit() noexcept {
-  if (cursor_ == state_.ring_position) return;
-  advance_cursor();
-  if (cursor_ >= next_checkpoint_position_) [[unlikely]] {
-    advance_table(cursor_);
+  const std::uint64_t cursor = ring_writer_.get_position();
+  if (ring_writer_.get_cursor() == cursor) return;
+  ring_writer_.commit();
+  if (cursor >= next_checkpoint_position_) [[unlikely]] {
+    advance_table(cursor);
     write_checkpoint();
-  } else if (cursor_ > table_lag_) {
-    advance_table(cursor_ - table_lag_);
-  }
-}
-
-inline void SegmentWriter::advance_cursor() noexcept {
-  const std::uint64_t end = state_.ring_position;
-  write_index_lines(cursor_, end);
-  cursor_ = end;
-  store_shared(header_->cursor, end, std::memory_order_relaxed);
-}
-
-// Writes the lines that the positions [begin, end) complete.
-inline void SegmentWriter::write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept {
-  for (std::uint64_t line = begin / kKeysPerIndexLine; line < end / kKeysPerIndexLine; ++line) {
-    const std::uint64_t position = line * kKeysPerIndexLine;
-    const auto keys = std::as_bytes(std::span(&staged_keys_[position % kStagedCount], kKeysPerIndexLine));
-    std::uint64_t* const words = get_index_words(position);
-    const std::uint64_t laps = get_index_laps(position);
-    for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index) {
-      const WordPair entries = read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps;
-      stream_shared_vector(words + 2 * index, toggle_index_parity(entries));
-    }
+  } else if (cursor > table_lag_) {
+    advance_table(cursor - table_lag_);
   }
 }
 
 void SegmentWriter::advance_table(std::uint64_t end) noexcept {
-  while (table_position_ < end) {
-    const std::span<const RecordLine> records(
-        &get_staged(table_position_), std::min(end - table_position_, kStagedCount - table_position_ % kStagedCount));
-    std::size_t count = table_writer_.apply_quotes_and_trades(records, table_instrument_count_, table_feed_gap_);
-    if (count != records.size()) [[unlikely]]
-      apply_to_table(records[count++]);
-    table_position_ += count;
-  }
-}
-
-void SegmentWriter::apply_to_table(const Record& record) noexcept {
-  const Update& update = record.update;
-  if (update.kind == UpdateKind::kFeedGap) table_feed_gap_ = {record.sequence};
-  if (!has_instrument(update)) return;
-  // Entries past the count hold leftovers of earlier installs. Readers ignore them until a checkpoint covers them.
-  while (table_instrument_count_ <= update.instrument_id) table_writer_.replace_entry(table_instrument_count_++, {});
-  if (moves_symbol(update)) table_writer_.clear_entry(ended_id_, record.sequence);
-  table_writer_.apply_record(record, table_feed_gap_);
+  while (table_writer_.get_position() < end)
+    table_writer_.apply_records(ring_writer_.get_staged_records(table_writer_.get_position(), end));
 }
 
 bool SegmentWriter::has_intact_former_symbols() const noexcept {
@@ -249,22 +201,23 @@ bool SegmentWriter::has_intact_former_symbols() const noexcept {
 
 std::uint64_t SegmentWriter::repair_segment() noexcept {
   flush_table();
+  const std::uint64_t cursor = ring_writer_.get_cursor();
   std::uint64_t part_count = store_geometry(*header_, geometry_) ? 1 : 0;
-  if (has_table_) part_count += table_writer_.repair_entries(table_instrument_count_);
+  if (has_table_) part_count += table_writer_.repair_entries();
   if (has_table_ && !has_intact_former_symbols()) {
     store_former_symbols(0);
     ++part_count;
   }
-  if (has_table_ && (header_->symbol_generation != generation_ || !has_same_symbols_since(cursor_))) {
+  if (has_table_ && (header_->symbol_generation != generation_ || !has_same_symbols_since(cursor))) {
     mark_symbol_change();  // The true position is lost, but any later one is safe.
     store_shared(header_->symbol_generation, generation_, std::memory_order_relaxed);
     ++part_count;
   }
-  if (header_->cursor == cursor_ && header_->generation == generation_ &&
+  if (header_->cursor == cursor && header_->generation == generation_ &&
       header_->checkpoint_number == checkpoint_number_ && has_intact_header()) {
     return part_count;
   }
-  store_shared(header_->cursor, cursor_, std::memory_order_relaxed);
+  ring_writer_.commit();
   write_checkpoint();  // No snapshot needs the records before it.
   end_write(header_->generation, generation_);
   return part_count + 1;
@@ -273,11 +226,11 @@ std::uint64_t SegmentWriter::repair_segment() noexcept {
 void SegmentWriter::write_checkpoint() noexcept {
   table_writer_.clear_log();
   const std::uint64_t number = ++checkpoint_number_;
-  header_->checkpoints[number % 2].write(number, Checksummed<StreamState>::make(state_));
+  header_->checkpoints[number % 2].write(number, state_);
   // Pairs with the load in read_checkpoint. It also keeps the number from moving before its checkpoint, which a
   // successor of this writer could not read if the process died between the two.
   store_shared(header_->checkpoint_number, number, std::memory_order_release);
-  next_checkpoint_position_ = cursor_ + checkpoint_interval_;
+  next_checkpoint_position_ = ring_writer_.get_cursor() + checkpoint_interval_;
 }
 
 }  // namespace furlong

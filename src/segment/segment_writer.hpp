@@ -3,21 +3,26 @@
 #include <array>
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "core/spin.hpp"
+#include "segment/ring/ring_writer.hpp"
 #include "segment/segment_view.hpp"
+#include "segment/state/table_writer.hpp"
 #include "segment/symbol_directory.hpp"
-#include "segment/table_writer.hpp"
 
 namespace furlong {
 
-// The one writer of a segment. It never waits, and reads nothing that a reader writes.
+// The one writer of a segment. It never waits, and reads nothing that a reader writes. It resolves symbols, keeps the
+// stream state and the header, and passes records to a RingWriter and from there to a TableWriter.
+//
+// Invariant, with a table:
+// - checkpoint position <= table position <= cursor <= get_state().ring_position, all within half a lap.
+// - A record that changes a symbol or invalidates a field is in the table and in a checkpoint after its commit.
+// - The id index has kBroadcastKey for each such record, for a new id and for a control record.
 class SegmentWriter : public SegmentView {
  public:
   // Takes over from any earlier writer, wherever that one died. get_state() is the last state that readers can have
   // seen. If that writer died in an install, or the table is damaged, the segment has no table
-  // until install(). The caller must replace a segment unless it has_intact_header().
+  // until install(). The caller must replace a segment unless it has_planned_regions() and has_intact_header().
   explicit SegmentWriter(std::span<std::byte> memory);
 
   // Includes records that are not committed yet.
@@ -35,8 +40,7 @@ class SegmentWriter : public SegmentView {
   // SymbolDirectory::kNoId if no instrument has it.
   [[nodiscard]] std::uint32_t find_symbol_id(const Symbol& symbol) const noexcept { return directory_.find_id(symbol); }
   [[nodiscard]] UserValue load_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
-    const detail::UserValueTable& values = table_writer_.get_user_values();
-    return kind_index < values.get_kind_count() ? values.get_value(instrument_id, kind_index) : UserValue{};
+    return table_writer_.get_user_value(instrument_id, kind_index);
   }
   [[nodiscard]] std::span<const FormerSymbol> get_former_symbols() const noexcept {
     return directory_.get_former_symbols();
@@ -83,19 +87,21 @@ class SegmentWriter : public SegmentView {
   // whose update should not be a fresh copy: see pack_record.
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
-    for (std::uint64_t index = 0; index != update_count;) {
-      // The last update of the batch, the lap or staged_ is left to append_record.
-      const std::uint64_t position = state_.ring_position;
-      const std::uint64_t max_count =
-          std::min({update_count - index, cursor_ + max_batch_size_ - position,
-                    geometry_.ring_slots - get_offset(position), kStagedCount - position % kStagedCount}) -
-          1;
-      if (max_count != 0) {
-        index += call_with_widest_vectors(
-            [&](auto width) { return append_plain_updates<width>(index, max_count, get_update); });
+    std::uint64_t index = 0;
+    while (index != update_count) {
+      // A single update is not worth a run's set-up.
+      const std::uint64_t max_count = std::min(update_count - index, ring_writer_.get_max_run_size());
+      std::uint64_t count = 0;
+      if (max_count > 1) {
+        count = call_with_widest_vectors([&](auto width) { return append_run<width>(index, max_count, get_update); });
+        index += count;
       }
-      const auto& timed = get_update(index++);
-      append_record(timed.update, timed.origin_time_ns);
+      if (count != max_count) {
+        const auto& timed = get_update(index++);
+        append_record(timed.update, timed.origin_time_ns);
+      } else if (ring_writer_.is_batch_full()) {
+        commit();
+      }
     }
   }
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -114,133 +120,89 @@ class SegmentWriter : public SegmentView {
   // Also ends the table's lag, which makes get_entry several times faster.
   void flush_table() noexcept {
     commit();
-    advance_table(cursor_);
+    advance_table(ring_writer_.get_cursor());
   }
 
  private:
-  static constexpr std::uint64_t kMaxBatchSize = 128;
   static constexpr std::uint64_t kSymbolPrefetchDistance = 32;
   static constexpr std::uint64_t kSlotPrefetchDistance = 64;
   // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
   // store that misses would hold up the stores of the next slots.
   static constexpr std::uint64_t kMaxTableLag = 64;
-  static constexpr std::uint64_t kStagedCount = 256;
-  static_assert(kStagedCount >= kMaxBatchSize + std::max(kMaxTableLag, kKeysPerIndexLine));
+  static_assert(kMaxTableLag <= RingWriter::kMaxLag);
 
-  [[nodiscard]] RecordLine& get_staged(std::uint64_t position) noexcept { return staged_[position % kStagedCount]; }
-
-  // `numbers` has the record's sequence and origin time, and is otherwise zero.
-  template <std::size_t Width>
-  [[nodiscard]] static WordLine<Width> pack_record(const WordLine<Width>& update,
-                                                   const WordLine<Width>& numbers) noexcept {
-    return update | numbers;
-  }
-  template <std::size_t Width>
-  [[nodiscard]] static WordLine<Width> pack_numbers(std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
-    return WordLine<Width>::make({0, 0, 0, 0, 0, sequence, static_cast<std::uint64_t>(origin_time_ns), 0});
-  }
-  // Loads each word by itself. A load that spans two recent stores, as in a copy of a temporary, waits until every
-  // earlier store has left the store buffer, those of the slots included.
-  [[nodiscard]] static WordLine<kPortableWidth> pack_record(const Update& update, std::uint64_t sequence,
-                                                            std::int64_t origin_time_ns) noexcept {
-    const auto get_word = [&](std::size_t index) { return read_word(&update, index); };
-    return pack_record(
-        WordLine<kPortableWidth>::make({get_word(0), get_word(1), get_word(2), get_word(3), get_word(4)}),
-        pack_numbers<kPortableWidth>(sequence, origin_time_ns));
-  }
-
-  // Appends up to max_count updates, which must fit the lap and staged_ without wrapping, and stops at one that is
-  // not plain, a restatement or a new listing. Returns their number. The caller must append another record, which sets
-  // the state's origin time.
+  // Appends up to max_count updates, and stops at one that is not plain, a repeated definition or a new listing.
+  // Returns their number.
   template <std::size_t Width, typename GetUpdate>
-  std::uint64_t append_plain_updates(std::uint64_t first_index, std::uint64_t max_count,
-                                     GetUpdate get_update) noexcept {
+  std::uint64_t append_run(std::uint64_t first_index, std::uint64_t max_count, GetUpdate get_update) noexcept {
     // Local copies stay in registers across the stores.
-    const std::uint64_t position = state_.ring_position;
     const TableWriter::Prefetcher table = table_writer_.get_prefetcher();
-    Slot* const slots = &open_slot();
-    RecordLine* const staged = &get_staged(position);
-    std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
-    const Slot::Lap lap = get_slot_lap(position);
-    WordLine<Width> sequence = pack_numbers<Width>(state_.next_sequence, 0);
+    const std::uint64_t first_sequence = state_.next_sequence;
     std::uint64_t instrument_count = state_.instrument_count;
-    std::uint64_t count = 0;
-    for (std::uint64_t prefetch_count = 0; count != max_count; ++count) {
-      const auto& timed = get_update(first_index + count);
-      const std::uint32_t instrument_id = timed.update.instrument_id;
-      const UpdateKind kind = timed.update.kind;
-      std::uint32_t key = instrument_id + 1;
-      if ((!is_plain(kind) || instrument_id >= instrument_count) && !is_restatement(timed.update)) [[unlikely]] {
-        if (kind != UpdateKind::kDefinition || instrument_id != instrument_count) break;
-        // A session opens with a run of definitions, and the lookup of each new symbol is a cache miss.
-        const std::uint64_t end_count = std::min(max_count + 1, count + kSymbolPrefetchDistance);
-        for (prefetch_count = std::max(prefetch_count, count); prefetch_count < end_count; ++prefetch_count) {
-          const auto& later = get_update(first_index + prefetch_count);
-          if (later.update.kind == UpdateKind::kDefinition) directory_.prefetch_symbol(later.update.symbol);
-        }
-        if (!directory_.try_add_listing(timed.update)) break;
-        // The checkpoint leaves the table no lag, so the entries of the next ids are prefetched instead.
-        table.prefetch_entry(instrument_id + kSymbolPrefetchDistance);
-        state_.instrument_count = ++instrument_count;
-        next_checkpoint_position_ = 0;
-        key = 0;
+    std::uint64_t prefetch_count = 0;
+    const auto get_run_update = [&](std::uint64_t index) -> decltype(auto) { return get_update(first_index + index); };
+    // Definitions come in runs, and the lookup of each one's symbol is a cache miss.
+    const auto prefetch_definitions = [&](std::uint64_t index) {
+      const std::uint64_t end_count = std::min(max_count, index + kSymbolPrefetchDistance);
+      for (prefetch_count = std::max(prefetch_count, index); prefetch_count < end_count; ++prefetch_count) {
+        const auto& later = get_run_update(prefetch_count);
+        if (later.update.kind != UpdateKind::kDefinition) continue;
+        if (later.update.instrument_id >= instrument_count) directory_.prefetch_symbol(later.update.symbol);
+        table.prefetch_row(later.update.instrument_id, UpdateKind::kDefinition);
       }
-      WordLine<Width> record = pack_record(WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update),
-                                           pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
-      slots[count].write(position + count, lap, record);
-      stage_record(record, instrument_id, staged[count], table);
-      keys[count] = key;
-      state_.apply_feed_step(timed.update.reserved, state_.next_sequence + count);
-      sequence += pack_numbers<Width>(1, 0);
-    }
-    state_.ring_position += count;
-    state_.next_sequence += count;
+    };
+    const auto get_key = [&](std::uint64_t index, const Update& update) {
+      std::uint32_t key = update.instrument_id + 1;
+      if (is_plain(update.kind) && update.instrument_id < instrument_count) [[likely]] {
+        table.prefetch_row(update.instrument_id, update.kind);
+      } else {
+        if (update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
+        prefetch_definitions(index);
+        if (!is_repeated_definition(update)) {
+          if (update.instrument_id != instrument_count || !directory_.try_add_listing(update))
+            return RingWriter::kEndOfRun;
+          state_.instrument_count = ++instrument_count;
+          next_checkpoint_position_ = 0;
+          key = kBroadcastKey;
+        }
+      }
+      state_.apply_feed_step(update.reserved, first_sequence + index);
+      return key;
+    };
+    const std::uint64_t count = ring_writer_.append_run<Width>(max_count, first_sequence, get_run_update, get_key);
+    if (count == 0) return 0;
+    const std::uint64_t last_position = ring_writer_.get_position() - 1;
+    state_.skip_plain(last_position, first_sequence + count - 1,
+                      ring_writer_.get_staged_record(last_position).origin_time_ns);
     return count;
-  }
-  template <std::size_t Width>
-  static void stage_record(const WordLine<Width>& record, std::uint32_t instrument_id, RecordLine& staged,
-                           const TableWriter::Prefetcher& table) noexcept {
-    record.template store<kWordsPerLine>(&staged);
-    table.prefetch_entry(instrument_id);
-  }
-  // The slot for the next record. Every store to it must follow this call.
-  [[nodiscard]] Slot& open_slot() noexcept {
-    const std::uint64_t offset = get_offset(state_.ring_position);
-    if (offset == 0) [[unlikely]]
-      fence_streamed();  // Pairs with the first load and with the fence in Slot::read.
-    return slots_[offset];
-  }
-  void write_slot(const Update& update, std::int64_t origin_time_ns) noexcept {
-    const std::uint64_t position = state_.ring_position;
-    WordLine<kPortableWidth> record = pack_record(update, state_.next_sequence, origin_time_ns);
-    open_slot().write(position, get_slot_lap(position), record);
-    stage_record(record, update.instrument_id, get_staged(position), table_writer_.get_prefetcher());
-    staged_keys_[position % kStagedCount] = update.instrument_id + 1;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
     const std::uint64_t position = state_.ring_position;
     const std::uint64_t sequence = state_.next_sequence;
-    if ((is_plain(update.kind) && update.instrument_id < state_.instrument_count) || is_restatement(update))
+    if ((is_plain(update.kind) && update.instrument_id < state_.instrument_count) || is_repeated_definition(update))
         [[likely]] {
-      write_slot(update, origin_time_ns);
+      ring_writer_.append_record(update, sequence, origin_time_ns, update.instrument_id + 1);
+      table_writer_.get_prefetcher().prefetch_row(update.instrument_id, update.kind);
       state_.skip_plain(position, sequence, origin_time_ns);
       state_.apply_feed_step(update.reserved, sequence);
     } else {
       append_unindexed_record(update, origin_time_ns);
     }
-    if (state_.ring_position - cursor_ >= max_batch_size_) [[unlikely]]
+    if (ring_writer_.is_batch_full()) [[unlikely]]
       commit();
   }
   // For a record that every reader must see.
   void append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept;
   // True for a definition that repeats its instrument's valid symbol, as every one of a refresh cycle does. Only that
   // instrument's subscribers need it, so it is indexed like a quote.
-  [[nodiscard]] bool is_restatement(const Update& update) const noexcept {
-    if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_instrument_count_) return false;
+  [[nodiscard]] bool is_repeated_definition(const Update& update) const noexcept {
+    if (update.kind != UpdateKind::kDefinition || update.instrument_id >= table_writer_.get_instrument_count())
+      return false;
     if (moves_symbol(update)) return false;            // A feed can set the flag, and only the directory clears it.
     if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
     const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
-    return entry.symbol == update.symbol && (detail::get_valid_fields(entry, table_feed_gap_) & kDefinitionValid) != 0;
+    return entry.symbol == update.symbol &&
+           (detail::get_valid_fields(entry, table_writer_.get_feed_gap()) & kDefinitionValid) != 0;
   }
   // Relaxed: a reader loads it after a checkpoint, and every checkpoint that includes the change is written later.
   void mark_symbol_change() noexcept {
@@ -250,41 +212,26 @@ class SegmentWriter : public SegmentView {
   }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void store_former_symbols(std::size_t first_index) noexcept;
-  void recover_state() noexcept;
-  [[nodiscard]] bool adopt_table(std::uint64_t instrument_count) noexcept;
   [[nodiscard]] bool complete_table(const StreamState& checkpoint) noexcept;
-  void redo_record(const Record& record) noexcept;
   void append_epoch_description(const EpochStart& epoch_start) noexcept;
   [[nodiscard]] bool resume_table() noexcept;
   // Readers see a gap, and the segment has no table until install().
   void discard_table() noexcept;
   void append_first_record(const Update& update) noexcept;
-  void advance_cursor() noexcept;
-  void write_index_lines(std::uint64_t begin, std::uint64_t end) noexcept;
   void advance_table(std::uint64_t end) noexcept;
-  void apply_to_table(const Record& record) noexcept;
   [[nodiscard]] bool has_intact_former_symbols() const noexcept;
   void write_checkpoint() noexcept;
 
-  // The newest records. Slots bypass the cache, so reading them back would be a cache miss each.
-  std::array<RecordLine, kStagedCount> staged_{};
-  alignas(64) std::array<std::uint32_t, kStagedCount> staged_keys_{};
-  StreamState state_;
+  StreamState state_ = read_last_state();
+  RingWriter ring_writer_{get_ring_memory(), state_.ring_position};
+  TableWriter table_writer_{get_table_rows(), &header_->change_log};
   SymbolDirectory directory_{geometry_.max_instruments};
-  TableWriter table_writer_{geometry_, table_, user_values_, &header_->change_log};
-  std::uint32_t ended_id_ = 0;  // Of the last definition that moved a symbol.
   // The header's values, which are not read back.
-  std::uint64_t cursor_ = 0;
   std::uint64_t generation_ = header_->generation;
   std::uint64_t checkpoint_number_ = header_->checkpoint_number;
-  std::uint64_t max_batch_size_;
   std::uint64_t checkpoint_interval_;
   std::uint64_t table_lag_;
   std::uint64_t next_checkpoint_position_ = 0;
-  // The table's own view, which trails state_.
-  std::uint64_t table_position_ = 0;
-  detail::FeedGapMark table_feed_gap_;
-  std::uint64_t table_instrument_count_ = 0;
   bool has_table_ = false;
 };
 

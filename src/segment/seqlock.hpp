@@ -13,6 +13,8 @@
 namespace furlong {
 
 inline constexpr std::uint64_t kWriteInProgress = ~std::uint64_t{0};
+// About 20 us. A write takes nanoseconds, so a writer that stays longer is descheduled or dead.
+inline constexpr int kMaxReadAttempts = 512;
 
 // A word of an object of any type, in private memory. A may_alias typedef is no substitute, because GCC drops that
 // attribute in `auto` and in template arguments (journal/strict-aliasing.md).
@@ -77,25 +79,5 @@ inline void end_write(std::uint64_t& version, std::uint64_t value) noexcept {
   fence_shared(std::memory_order_acquire);  // Pairs with the fence in begin_write.
   return load_shared(version, std::memory_order_relaxed) == expected;
 }
-
-// A value whose reader knows which version it expects.
-template <typename Value>
-struct Versioned {
-  std::uint64_t version;
-  Value value;
-
-  void write(std::uint64_t new_version, const Value& new_value) noexcept {
-    begin_write(version);
-    SharedStore{}(value, new_value);
-    end_write(version, new_version);
-  }
-
-  // After false, `copy` is garbage.
-  [[nodiscard]] bool read(std::uint64_t expected_version, Value& copy) const noexcept {
-    if (begin_read(version) != expected_version) return false;
-    load_payload(value, copy);
-    return validate_read(version, expected_version);
-  }
-};
 
 }  // namespace furlong

@@ -49,6 +49,16 @@ template <std::size_t Width>
   return line;
 }
 
+// Four relaxed atomics, aligned to their total size.
+inline void store_shared_quad(std::uint64_t* words, const WordQuad& value) noexcept {
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+  using AliasingQuad [[gnu::vector_size(32), gnu::may_alias]] = std::uint64_t;
+  *reinterpret_cast<volatile AliasingQuad*>(words) = value;
+#else
+  for (int index = 0; index < 4; ++index) store_shared(words[index], value[index], std::memory_order_relaxed);
+#endif
+}
+
 // Bypasses the cache. Only fence_streamed orders it: a release store or fence_shared does not.
 inline void stream_shared_vector(std::uint64_t* words, WordPair value) noexcept {
 #if defined(__x86_64__)

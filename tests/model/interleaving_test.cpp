@@ -17,6 +17,8 @@ constexpr const char* kThird = "CCCCCCCCcccccccc33333333";
 
 // Far above the loads of a poll that gives up on a stopped writer.
 constexpr std::size_t kMaxLoadsPerPoll = 100'000;
+// The loads of a checkpoint, two entries and the first records.
+constexpr std::size_t kMaxEarlyLoadCount = 105;
 
 void define_two(TestHost& host) {
   host.publish(define_symbol(0, kFirst));
@@ -213,7 +215,8 @@ std::string find_violation(const Race& description, bool skips_validation) {
   for (std::size_t step = race.get_begin(); step <= race.get_end() && violation.empty();
        step += description.step_stride) {
     violation = find_violation_between(race, race.get_begin(), step, kMaxLoadsPerPoll, skips_validation);
-    if (violation.empty()) violation = find_violation_between(race, step, race.get_end(), 100, skips_validation);
+    if (violation.empty())
+      violation = find_violation_between(race, step, race.get_end(), kMaxEarlyLoadCount, skips_validation);
   }
   return violation;
 }
@@ -272,7 +275,7 @@ TEST_P(ServerInterleaving, ServerStoppedAtEachWordIsExact) {
   StateTable table(view.get_geometry().max_instruments);
   std::size_t copy_count = 0;
   for (std::size_t step = race.get_begin(); step <= race.get_end(); step += GetParam().step_stride) {
-    for (std::size_t stop_index = 0; stop_index < 100; ++stop_index) {
+    for (std::size_t stop_index = 0; stop_index < kMaxEarlyLoadCount; ++stop_index) {
       const auto run_race = [&](const auto& read) {
         race.get_trace().seek(race.get_begin());
         const LoadScheduler scheduler(

@@ -116,7 +116,7 @@ std::vector<WeakRace> list_races() {
 
 // Each shard is a test of its own, so that a long search uses many cores.
 std::vector<WeakRace> list_sharded_races() {
-  const std::map<std::string, std::size_t> shard_counts = {{"entry_overwritten", 2}, {"symbol_changed_filtered", 24}};
+  const std::map<std::string, std::size_t> shard_counts = {{"entry_overwritten", 3}, {"symbol_changed_filtered", 23}};
   std::vector<WeakRace> shards;
   for (WeakRace weak_race : list_races()) {
     if (shard_counts.contains(weak_race.race.name)) weak_race.shard.count = shard_counts.at(weak_race.race.name);

@@ -114,7 +114,7 @@ TEST(DamagedHeader, CursorDoesNotBlindASurvivingReader) {
 
 TEST(DamagedHeader, CheckpointIsNotResumed) {
   const auto select_epoch_counter = [](SegmentHeader & header) -> auto& {
-    return reinterpret_cast<std::uint64_t&>(header.checkpoints[header.checkpoint_number % 2].value);
+    return header.checkpoints[header.checkpoint_number % 2].words[0];
   };
   EXPECT_EQ(restart_with_damage(select_epoch_counter, 20), "");
 }

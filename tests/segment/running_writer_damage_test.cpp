@@ -70,7 +70,7 @@ TEST_P(RunningWriterDamage, IndexKeyHidesNoUpdate) {
 }
 
 TEST_P(RunningWriterDamage, TableGivesNoWrongSnapshot) {
-  constexpr std::size_t kSize = kGeometry.max_instruments * (sizeof(TableEntry) + sizeof(UserValue));
+  constexpr std::size_t kSize = kGeometry.max_instruments * TableRows::get_min_row_size(sizeof(TableEntry), 1);
   for (std::size_t bit_index = 0; bit_index < 8 * (kSize + sizeof(Checksummed<FormerSymbol>)); bit_index += 3) {
     start_host();
     flip_bit(kTableOffset, bit_index);

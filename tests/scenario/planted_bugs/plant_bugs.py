@@ -14,7 +14,7 @@ class Patch:
 
 
 SEQLOCK = "src/segment/seqlock.hpp"
-SLOT = "src/segment/slot.hpp"
+SLOT = "src/segment/ring/slot.hpp"
 SUBSCRIBER = "include/furlong/subscriber.hpp"
 CHANGE_QUEUE = "src/client/change_queue.cpp"
 PATCHES = (

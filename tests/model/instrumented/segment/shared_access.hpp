@@ -84,6 +84,12 @@ inline void fence_shared(std::memory_order order, const char* file = __builtin_F
   return WordPair{first, load_shared(words[1], std::memory_order_relaxed, file, line)};
 }
 
+inline void store_shared_quad(std::uint64_t* words, const WordQuad& value, const char* file = __builtin_FILE(),
+                              int line = __builtin_LINE()) noexcept {
+  for (int index = 0; index < 4; ++index)
+    store_shared<std::uint64_t>(words[index], value[index], std::memory_order_relaxed, file, line);
+}
+
 inline void stream_shared_vector(std::uint64_t* words, WordPair value, const char* file = __builtin_FILE(),
                                  int line = __builtin_LINE()) noexcept {
   test_support::intercept_store<std::uint64_t>(words[0], value[0], {std::memory_order_relaxed, true, file, line});

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+
+#include "furlong/instrument_state.hpp"
+#include "segment/checksum.hpp"
+
+namespace furlong {
+
+// state.sequence is the version. A quote changes only the first cache line, in which it is one aligned vector.
+struct alignas(64) TableEntry {
+  std::uint64_t checksum = 0;  // Of the rest of the entry, and of the user values that state.user_kinds names.
+  std::uint64_t first_spare_word = 0;
+  InstrumentState state;
+  std::uint64_t last_spare_word = 0;
+};
+static_assert(offsetof(TableEntry, state) + offsetof(InstrumentState, quote) == 32);
+
+// Of a defined instrument's entry.
+[[nodiscard]] constexpr bool changes_second_line(UpdateKind kind) noexcept {
+  return kind == UpdateKind::kTrade || kind == UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary;
+}
+
+// The memory of a state table. Each id has a row: an entry, and a value for each user-defined kind.
+struct TableRows {
+  std::byte* bytes = nullptr;
+  std::uint32_t row_count = 0;
+  std::uint32_t user_kind_count = 0;
+  std::uint32_t entry_size = sizeof(TableEntry);  // The writer's, which can be larger.
+  std::uint32_t row_size = get_min_row_size(entry_size, user_kind_count);
+
+  [[nodiscard]] static constexpr std::uint32_t get_min_row_size(std::uint32_t entry_size,
+                                                                std::uint64_t user_kind_count) noexcept {
+    constexpr std::size_t kAlignment = alignof(TableEntry);
+    return (entry_size + user_kind_count * sizeof(UserValue) + kAlignment - 1) / kAlignment * kAlignment;
+  }
+
+  [[nodiscard]] TableEntry& get_entry(std::uint64_t instrument_id) const noexcept {
+    return *reinterpret_cast<TableEntry*>(bytes + instrument_id * row_size);
+  }
+  // From the start of the row.
+  [[nodiscard]] std::size_t get_value_offset(std::uint32_t kind_index) const noexcept {
+    return entry_size + kind_index * sizeof(UserValue);
+  }
+  [[nodiscard]] UserValue& get_value(std::uint64_t instrument_id, std::uint32_t kind_index) const noexcept {
+    return *reinterpret_cast<UserValue*>(bytes + instrument_id * row_size + get_value_offset(kind_index));
+  }
+  // The bits of state.user_kinds that have a value in its row.
+  [[nodiscard]] std::uint32_t get_stored_kinds(const InstrumentState& state) const noexcept {
+    return state.user_kinds & ((1U << std::min(user_kind_count, kMaxUserKindCount)) - 1);
+  }
+  // A value's term of its entry's checksum.
+  [[nodiscard]] std::uint64_t fold_value(const UserValue& value, std::uint32_t kind_index) const noexcept {
+    return get_checksum_term(fold_words(value), get_value_offset(kind_index) / 8);
+  }
+};
+
+}  // namespace furlong
