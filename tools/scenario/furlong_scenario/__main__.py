@@ -16,19 +16,13 @@ from .cluster import RunOptions
 from .html_report import format_html_report
 from .run import run_scenario
 from .sandbox import call_in_sandbox
-from .scenario import Limit, Scenario, load_scenario
+from .scenario import SOURCE_DIRECTORY, Limit, Scenario, find_scenario_path, list_scenario_names, load_scenario
 from .schedule import check_faults
 from .summary import format_summary, format_value, write_percentile_files
 from .system import ScenarioError
 from .topology import count_required_cores, plan_topology, scale_down
 
-SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
-SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
 MIN_SUSTAINED_RATE_RATIO = 0.99
-
-
-def list_scenario_names() -> list[str]:
-    return sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
 
 
 def parse_output_path(text: str) -> Path:
@@ -62,10 +56,7 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def read_scenario(arguments: argparse.Namespace) -> Scenario:
-    name = arguments.scenario
-    path = SCENARIO_DIRECTORY / f"{name}.toml" if name in list_scenario_names() else Path(name)
-    if not path.is_file():
-        raise ScenarioError(f"scenario={name!r} is neither a file nor one of {', '.join(list_scenario_names())}")
+    path = find_scenario_path(arguments.scenario)
     scenario = load_scenario(path, arguments.set + [f"seed={arguments.seed}"] * (arguments.seed is not None))
     if arguments.feed is not None:
         scenario.workload.feed = str(arguments.feed.resolve())

@@ -1,6 +1,5 @@
 """A running cluster: its hosts, its configuration file and the command line of each process."""
 
-import copy
 import json
 import random
 import time
@@ -12,17 +11,24 @@ from typing import Any
 
 import tomli_w
 
+from .configuration import (
+    STREAM,
+    Config,
+    get_base_port,
+    get_mtu,
+    make_cluster_config,
+    make_host_config,
+    make_subscriber_options,
+)
 from .hosts import Host, connect_hosts, create_host
 from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
-from .scenario import ReaderGroup, Scenario
+from .scenario import Scenario
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_wall_clock_offset_ns, run_command
 from .topology import FEED_HOST, ProcessPlan, Topology, get_max_age_ns
 from .trace import Trace
 
-STREAM = "scenario"
-DEFAULT_BASE_PORT = 14_600
 MAX_CLOCK_OFFSET_NS = 1000 * SECOND_NS
 NOISE_FLOOR_DURATION_NS = 500 * MILLISECOND_NS
 MANY_READERS_COUNT = 100
@@ -38,14 +44,6 @@ class RunOptions:
     may_overload: bool = False  # Declares an overload from the start until the feed has ended.
     final_state_path: Path | None = None
     artifact_directory: Path | None = None
-
-
-def choose_symbols(reader: ReaderGroup, symbols: list[str], generator: random.Random) -> list[str]:
-    """The size of a random subscription is log-uniform, so that small ones are the most common."""
-    if not reader.max_symbols:
-        return reader.symbols
-    count = round(reader.min_symbols * (reader.max_symbols / reader.min_symbols) ** generator.random())
-    return generator.sample(symbols, min(count, len(symbols)))
 
 
 def make_recording_options(host: Host, incarnation: Incarnation) -> list[str]:
@@ -68,7 +66,7 @@ class Cluster:
         self.crashes: list[str] = []
         # By publisher and feed port: the times of two consecutive samples between which the kernel dropped feed.
         self.feed_overflows: dict[tuple[str, int], list[tuple[int, int]]] = defaultdict(list)
-        self.base_port: int = scenario.cluster.get("network", {}).get("base_port", DEFAULT_BASE_PORT)
+        self.base_port = get_base_port(scenario.cluster)
         self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
         self.is_udp_feed = scenario.workload.input != "api"
         self.is_multicast_feed = scenario.workload.input == "multicast"
@@ -83,6 +81,7 @@ class Cluster:
                 name == FEED_HOST or bool(topology.hosts[name].roles),
                 generator.randrange(MAX_CLOCK_OFFSET_NS),
                 directory / "hosts" / name,
+                get_mtu(scenario.cluster),
             )
             for index, name in enumerate([*topology.hosts, *([FEED_HOST] if self.is_udp_feed else [])])
         }
@@ -114,31 +113,18 @@ class Cluster:
     def record_crash(self, process: Process, exit_status: int) -> None:
         self.crashes.append(f"{process.name} ended with exit_status={exit_status}:\n{process.read_log_tail()}")
 
-    def make_host_config(self, name: str) -> dict[str, Any]:
-        group, host = self.topology.hosts[name], self.hosts[name]
-        config: dict[str, Any] = {"name": name, "address": host.address, "roles": group.roles, "idle": group.idle}
-        config["directory"] = str(host.directory)
-        if group.ring_slots is not None:
-            config["ring_slots"] = group.ring_slots
+    def make_pinned_host_config(self, name: str) -> Config:
+        host = self.hosts[name]
+        config = make_host_config(name, self.topology.hosts[name], host.address, host.directory)
         writer_cpus = self.placements[f"{name}/publisher"].own_cpus + self.placements[f"{name}/receiver"].own_cpus
         config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
         config.update(zip(("recovery_cpu",), self.placements[f"{name}/recovery"].own_cpus))
         return config
 
-    def make_config(self) -> dict[str, Any]:
-        config = copy.deepcopy(self.scenario.cluster)
-        for key in config.keys() & {"stream", "hosts"}:
-            raise ScenarioError(f"cluster.{key}: the runner sets this key")
-        config["stream"] = STREAM
-        config.setdefault("max_instruments", max(1 << 17, self.trace.max_instrument_id + 1))
-        config.setdefault("metrics", {"base_port": 0})
-        if self.is_udp_feed:
-            line_a, line_b = self.lines
-            config.setdefault("feed", {}).update(
-                source="udp", line_a=line_a, line_b=line_b, sender_addresses=[self.hosts[FEED_HOST].address]
-            )
-        config["hosts"] = [self.make_host_config(name) for name in self.topology.hosts]
-        return config
+    def make_config(self) -> Config:
+        hosts = [self.make_pinned_host_config(name) for name in self.topology.hosts]
+        sender_address = self.hosts[FEED_HOST].address if self.is_udp_feed else None
+        return make_cluster_config(self.scenario, self.trace, hosts, self.lines, sender_address)
 
     def make_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
         host = self.hosts[plan.host_name]
@@ -158,6 +144,7 @@ class Cluster:
 
     def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
         command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options, *self.session_options]
+        command.append(f"--schedule={self.trace.schedule_path}")
         if not self.is_udp_feed and len(self.topology.list_hosts("publisher")) > 1:
             command.append(f"--handover-timeout-ns={SECOND_NS}")
         if self.start_time_ns:
@@ -170,6 +157,7 @@ class Cluster:
         command += [f"--stream={STREAM}", *(f"--cpu={cpu}" for cpu in self.placements[plan.name].own_cpus)]
         command += [
             f"--source-address={self.hosts[FEED_HOST].address}",
+            f"--mtu={get_mtu(self.scenario.cluster)}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",
         ]
         if self.is_multicast_feed:
@@ -183,25 +171,17 @@ class Cluster:
 
     def make_reader_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
         assert plan.reader is not None
-        command = [self.get_program("furlong_scenario_reader"), f"--stream={STREAM}", f"--wait={plan.reader.wait}"]
+        command = [self.get_program("furlong_scenario_reader"), f"--stream={STREAM}"]
         command += [f"--directory={self.hosts[plan.host_name].directory}", f"--name={incarnation.name}"]
         command.append(f"--schedule={self.trace.schedule_path}")
-        symbols = choose_symbols(plan.reader, self.trace.symbols, random.Random(f"{self.scenario.seed} {plan.name}"))
-        if symbols:
-            symbols_path = incarnation.record_path.with_suffix(".symbols")
-            symbols_path.write_text("".join(f"{symbol}\n" for symbol in symbols))
-            command.append(f"--symbols-file={symbols_path}")
+        seed, symbols_path = f"{self.scenario.seed} {plan.name}", incarnation.record_path.with_suffix(".symbols")
+        command += make_subscriber_options(plan.reader, self.trace.symbols, seed, symbols_path)
         for cpu in self.placements[plan.name].own_cpus:
             command += [f"--cpu={cpu}", f"--noise-floor-ns={NOISE_FLOOR_DURATION_NS}"]
         if plan.host_name != self.local_host:
             command.append("--remote")
         if self.samples_delivery_times(plan):
             command.append("--sample-delivery-times")
-        command += [f"--sleep-interval-ns={plan.reader.sleep_interval_ns}", f"--max-lag-ns={plan.reader.max_lag_ns}"]
-        if plan.reader.replay_until_lapped:
-            command.append("--replay-until-lapped")
-        if plan.reader.conflate:
-            command.append("--conflate")
         if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > MANY_READERS_COUNT:
             command.append(f"--checkpoint-interval-ns={SECOND_NS}")
         if self.options.final_state_path is not None and plan is self.choose_final_state_reader():

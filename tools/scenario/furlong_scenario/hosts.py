@@ -13,7 +13,6 @@ from .system import CLONE_NEWNET, CLONE_NEWTIME, SECOND_NS, call_libc, mount_tmp
 
 FIRST_ADDRESS = IPv4Address("10.70.0.1")
 PREFIX_LENGTH = 16
-MTU = 1500
 
 
 @dataclass(frozen=True)
@@ -25,6 +24,7 @@ class Host:
     directory: Path
     network_namespace: str
     time_namespace: str
+    mtu: int
 
     @property
     def address(self) -> str:
@@ -67,14 +67,14 @@ def create_time_namespace(clock_offset_ns: int) -> str:
     return namespace
 
 
-def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, directory: Path) -> Host:
+def create_host(name: str, index: int, is_server: bool, clock_offset_ns: int, directory: Path, mtu: int = 1500) -> Host:
     """Create the namespaces and the tmpfs. The caller must have one thread, and stays in its own namespaces."""
     with open("/proc/self/ns/net") as own_network:
         call_libc("unshare", CLONE_NEWNET)
         namespaces = hold_namespace("net"), create_time_namespace(clock_offset_ns)
         call_libc("setns", own_network.fileno(), CLONE_NEWNET)
     mount_tmpfs(directory, uses_huge_pages=True)
-    return Host(name, index, is_server, clock_offset_ns, directory, *namespaces)
+    return Host(name, index, is_server, clock_offset_ns, directory, *namespaces, mtu)
 
 
 def run_ip_commands(commands: Sequence[str], host: Host | None = None) -> None:
@@ -99,8 +99,8 @@ def configure_interface(host: Host, hosts: Sequence[Host]) -> None:
 def get_link_commands(host: Host, interface: str, port_name: str, mac_address: str) -> list[str]:
     """Return the `ip` commands that give the host an interface whose other end is a port of the bridge."""
     return [
-        f"link add {port_name} mtu {MTU} master switch type veth "
-        f"peer name {interface} mtu {MTU} address {mac_address} netns {host.network_namespace}",
+        f"link add {port_name} mtu {host.mtu} master switch type veth "
+        f"peer name {interface} mtu {host.mtu} address {mac_address} netns {host.network_namespace}",
         f"link set {port_name} addrgenmode none",
         f"link set {port_name} up",
     ]

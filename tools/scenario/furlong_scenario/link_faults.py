@@ -113,7 +113,7 @@ class LinkFaults:
             # With one segment allowed, the kernel splits each batch, so that single datagrams are affected.
             limit = "" if series.kind == "delay" and can_forward_whole_batches() else "gso_max_segs 1"
             commands += [
-                f"link add in{suffix} {limit} type veth peer name out{suffix}",
+                f"link add in{suffix} mtu {host.mtu} {limit} type veth peer name out{suffix} mtu {host.mtu}",
                 *(f"link set {end}{suffix} {state}" for state in ("addrgenmode none", "up") for end in ("in", "out")),
             ]
             impairment = {

@@ -17,6 +17,8 @@ if TYPE_CHECKING or pydantic.VERSION.startswith("1."):  # Debian 12
 else:
     from pydantic.v1 import BaseModel, Field, StrictBool, StrictStr, ValidationError, root_validator
 
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[3]
+SCENARIO_DIRECTORY = SOURCE_DIRECTORY / "scenarios"
 UNITS_NS = {"ns": 1, "us": 10**3, "ms": 10**6, "s": 10**9}
 MAX_DURATION_NS = 24 * 3600 * SECOND_NS
 MAX_HOST_COUNT = 1000  # A Linux bridge has at most 1,023 ports.
@@ -268,6 +270,17 @@ def apply_override(document: Table, override: str) -> None:
         node[int(name) if isinstance(node, list) else name] = value
     except (ValueError, LookupError, TypeError, AttributeError):
         raise ScenarioError(f"--set {override!r}: expected KEY=VALUE, such as hosts.1.count=8") from None
+
+
+def list_scenario_names() -> list[str]:
+    return sorted(path.stem for path in SCENARIO_DIRECTORY.glob("*.toml"))
+
+
+def find_scenario_path(name: str) -> Path:
+    path = SCENARIO_DIRECTORY / f"{name}.toml" if name in list_scenario_names() else Path(name)
+    if not path.is_file():
+        raise ScenarioError(f"scenario={name!r} is neither a file nor one of {', '.join(list_scenario_names())}")
+    return path
 
 
 def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:

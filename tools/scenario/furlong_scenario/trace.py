@@ -15,7 +15,7 @@ FIXED_RECORD_MAGIC = BINARY_FEED_MAGIC + b"\x01"
 class Trace:
     path: Path
     schedule_path: Path
-    feeder_options: list[str]
+    feeder_options: list[str]  # Without the schedule file.
     duration_ns: int
     update_count: int
     max_instrument_id: int
@@ -71,12 +71,13 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
         options += [f"--duration-ns={workload.duration_ns}", f"--period-ns={workload.trace_duration_ns}"]
     elif workload.fit_feed:
         speed = json.loads(run_command([*describe, *options]))["duration_ns"] / workload.duration_ns or 1
-    schedule_path = directory / "trace.schedule"
-    options += [f"--speed={speed}", f"--schedule={schedule_path}"]
+    options.append(f"--speed={speed}")
     if workload.burst_rate > workload.rate and workload.feed is None:
         options.append(f"--burst-min-rate={(workload.rate + workload.burst_rate) / 2 * workload.speed}")
     indexes = [series.at_update for series in scenario.faults if series.at_update is not None]
-    description = json.loads(run_command([*describe, *options, *(f"--update-index={index}" for index in indexes)]))
+    schedule_path = directory / "trace.schedule"
+    describe += [f"--schedule={schedule_path}", *(f"--update-index={index}" for index in indexes)]
+    description = json.loads(run_command([*describe, *options]))
     for index in indexes:
         if index >= description["update_count"]:
             raise ScenarioError(f"at_update = {index}: the workload has {description['update_count']} updates")

@@ -9,6 +9,7 @@ from typing import Any
 from ..report import Report, add_violation
 from ..scenario import PublisherComparison
 from ..system import SECOND_NS, ScenarioError
+from .time_table import format_time_table, list_host_times
 
 
 def convert_fault(fault: dict[str, Any], readers: list[Report], wall_clock_offset_ns: int) -> Report:
@@ -41,6 +42,8 @@ def check_run(arguments: argparse.Namespace) -> int:
         raise ScenarioError(f"expected one feeder.json under directory={directory}, found {len(feeder_paths)}")
     feeder = json.loads(feeder_paths[0].read_text())
     boots = {path.parent: json.loads(path.read_text()) for path in sorted(directory.rglob("host.json"))}
+    if not boots:
+        raise ScenarioError(f"expected a host.json under directory={directory}")
     readers = [
         {
             "name": f"{boot_directory.name}/{path.stem}",
@@ -53,7 +56,7 @@ def check_run(arguments: argparse.Namespace) -> int:
     ]
     faults = json.loads(arguments.faults.read_text()) if arguments.faults else []
     run = {
-        "feed": str(arguments.feed.resolve()),
+        "feed": str((arguments.feed or feeder_paths[0].with_name("trace.feed")).resolve()),
         "feeders": [str(path) for path in feeder_paths[0].parent.glob("feeder*.record")],
         "max_age_ns": feeder["max_age_ns"],
         "clock_error_ns": max(boot["clock_error_ns"] for boot in boots.values()),
@@ -73,7 +76,7 @@ def check_run(arguments: argparse.Namespace) -> int:
     for boot in boots.values():
         for crash in boot["crashes"]:
             add_violation(report, "process_crash", f"{boot['host']}: {crash}")
-    for host in {boot["host"] for boot in boots.values()} - {b["host"] for b in boots.values() if b.get("is_finished")}:
+    for host in set(feeder["hosts"]) - {boot["host"] for boot in boots.values() if boot.get("is_finished")}:
         add_violation(report, "host_unfinished", f"host={host} did not run to the end")
     report_path.write_text(json.dumps(report))
     for key, value in report.items():
@@ -81,4 +84,9 @@ def check_run(arguments: argparse.Namespace) -> int:
             print(f"{key}={value}")
     for violation in report["violations"][:20]:
         print(violation)
+    faulted_hosts = {host for fault in faults for host in fault.get("hosts", [])}
+    hosts = list_host_times(report, {path.name: boot for path, boot in boots.items()}, faulted_hosts)
+    time_table = format_time_table(report, feeder["usage"], hosts)
+    (directory / "time-table.md").write_text(time_table, encoding="utf-8")
+    print(f"\n{time_table}")
     return int(report["violation_count"] > 0)

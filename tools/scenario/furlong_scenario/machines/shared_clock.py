@@ -8,17 +8,22 @@ from dataclasses import dataclass
 
 from ..system import get_time_ns
 
-# The client's send time, the oracle's time, and the oracle's times at which the trace starts and the run ends.
+# The client's send time, the oracle's time, and the oracle's times at which the trace starts and ends.
 MESSAGE = struct.Struct("<qqqq")
 REPLY_TIMEOUT_SECONDS = 0.1
+MAX_DRIFT = 100e-6
 
 
 @dataclass(frozen=True)
 class ClockReading:
+    time_ns: int  # On this machine's clock.
     offset_ns: int  # This machine's clock minus the oracle's.
     error_ns: int  # Half of the round trip.
     start_ns: int
     end_ns: int
+
+    def get_error_ns(self, time_ns: int) -> int:
+        return self.error_ns + round(MAX_DRIFT * (time_ns - self.time_ns))
 
 
 def serve_clock(address: tuple[str, int], start_ns: int, end_ns: int) -> None:
@@ -42,7 +47,8 @@ def sample_clock(address: tuple[str, int], count: int, interval_seconds: float) 
             except OSError:
                 continue
             half_round_trip_ns = (get_time_ns() - send_ns) // 2
-            yield ClockReading(send_ns + half_round_trip_ns - oracle_ns, half_round_trip_ns, start_ns, end_ns)
+            time_ns = send_ns + half_round_trip_ns
+            yield ClockReading(time_ns, time_ns - oracle_ns, half_round_trip_ns, start_ns, end_ns)
 
 
 def select_best(readings: list[ClockReading]) -> ClockReading:
