@@ -5,6 +5,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 
 ## Measurements and comparisons
 
+- [Time tables: 60 machines, and the deployed form](time-tables.md)
+- [Corrections of the scenario harness](harness-corrections.md)
 - [The figures of 0.3.0, and measuring the deployed form](figures-0.3.0.md)
 - [The figures published with 0.2.0](published-figures-0.2.0.md)
 - [The figures of 0.2.0](figures-0.2.0.md)
