@@ -8,6 +8,7 @@ Neither correction is a gain of the product. The branch `baseline-harness` is 27
 | 7e9cab0 | Keep the feed's own source times in scenarios |
 | 3960aaf | Report a scenario's bytes for each update |
 | 28b9d38 | Run a scenario on separate machines, and show where its time goes |
+| 3514d5a | Add scenarios for narrow unicast links, paused threads and the limits |
 
 ## The tap stalled the feed
 

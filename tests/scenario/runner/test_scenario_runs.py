@@ -111,6 +111,21 @@ def test_deployed_measures_its_bytes_and_every_sample_from_its_arrival(run_scena
         assert report[f"{side}_arrival_worst_p999_ns"] >= from_arrival["p50_ns"]
 
 
+def test_paused_thread_delays_readers_that_count_as_unfaulted(run_scenario):
+    fault = 'faults=[{kind="pause_thread", processes=["edge0/receiver"], at="300ms", duration="300ms"}]'
+    report, _ = run_scenario("paused-daemons", f"--set={fault}", "--set=workload.duration=1s")
+    assert not any(reader["is_targeted"] for reader in report["readers"])
+    assert report["remote_arrival_worst_p999_ns"] > 250_000_000
+
+
+def test_link_limit_delays_a_stream_above_it(run_scenario):
+    """A stream of 200,000 updates/s needs over 1 MB/s, so it exceeds the link."""
+    report, _ = run_scenario("one-remote-host", "--set=workload.duration=1s", "--set=hosts.1.readers.0.count=1",
+                             "--set=hosts.1.receive_bytes_per_second=2e5", "--set=workload.instruments=100",
+                             '--set=faults=[{kind="overload", at="0s", duration="4s"}]')
+    assert report["remote_p999_ns"] > 100_000_000
+
+
 def test_only_linked_handler_survives_its_restart_between_updates(run_scenario):
     """At this rate, its first call is a heartbeat that is ahead of its segment."""
     fault = 'faults=[{kind="kill", processes=["source/publisher"], at="1s", duration="300ms"}]'

@@ -69,7 +69,7 @@ def list_complete_feed_intervals(cluster: Cluster, events: Sequence[FaultEvent])
         names = {plan.name, plan.host_name, *(feeder.name for feeder in cluster.topology.list_processes("feeder"))}
         own_events = [event for event in events if event.kind in ("feed_gap", "overload") or names & {*event.targets}]
         end_times_ns = [
-            event.end_ns + (RESUME_TIME_NS if event.kind == "pause" else SECOND_NS)
+            event.end_ns + (RESUME_TIME_NS if event.kind in ("pause", "pause_thread") else SECOND_NS)
             for event in own_events
             if event.end_ns is not None
         ]

@@ -20,7 +20,7 @@ from .configuration import (
     make_host_config,
     make_subscriber_options,
 )
-from .hosts import Host, connect_hosts, create_host
+from .hosts import Host, connect_hosts, create_host, limit_link
 from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
@@ -86,6 +86,8 @@ class Cluster:
             for index, name in enumerate([*topology.hosts, *([FEED_HOST] if self.is_udp_feed else [])])
         }
         connect_hosts(list(self.hosts.values()))
+        for name, group in topology.hosts.items():
+            limit_link(self.hosts[name], group.send_bytes_per_second, group.receive_bytes_per_second)
         self.config_path = directory / "cluster.toml"
         self.config_path.write_text(tomli_w.dumps(self.make_config()))
         self.processes = {

@@ -13,6 +13,8 @@ from .system import CLONE_NEWNET, CLONE_NEWTIME, SECOND_NS, call_libc, mount_tmp
 
 FIRST_ADDRESS = IPv4Address("10.70.0.1")
 PREFIX_LENGTH = 16
+LINK_BURST_BYTES = 256 << 10  # Above the size of a batch of datagrams, which therefore stays whole.
+LINK_QUEUE_DURATION = "10ms"
 
 
 @dataclass(frozen=True)
@@ -126,6 +128,19 @@ def connect_hosts(hosts: Sequence[Host]) -> None:
     run_command(["bridge", "-batch", "-"], entries)
     with ThreadPoolExecutor(max_workers=8) as executor:
         list(executor.map(lambda host: configure_interface(host, hosts), hosts))
+
+
+def limit_link(host: Host, send_bytes_per_second: float | None, receive_bytes_per_second: float | None) -> None:
+    """Each direction gets one queue for all of its traffic, and drops what that cannot hold."""
+
+    def make_command(interface: str, bytes_per_second: float) -> list[str]:
+        bucket = f"rate {8 * bytes_per_second:.0f}bit burst {LINK_BURST_BYTES} latency {LINK_QUEUE_DURATION}"
+        return f"tc qdisc add dev {interface} root tbf {bucket}".split()
+
+    if send_bytes_per_second:
+        run_command(host.wrap_command(make_command("eth0", send_bytes_per_second)))
+    if receive_bytes_per_second:
+        run_command(make_command(host.port_name, receive_bytes_per_second))
 
 
 def run_on_new_hosts(host_count: int, command: Sequence[str], directory: Path) -> int:

@@ -1,6 +1,7 @@
 """Carries out the faults of processes and hosts, and logs every fault with the hosts and readers that it affects."""
 
 import asyncio
+import random
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -9,6 +10,7 @@ from .link_faults import get_direction
 from .processes import Process, Word
 from .schedule import ACTIVE_HOST, STANDBY_HOST, Fault
 from .system import MILLISECOND_NS, SECOND_NS, get_time_ns, get_wall_clock_offset_ns
+from .threads import choose_busy_thread, pause_thread
 
 RESOLVE_LEAD_NS = 100 * MILLISECOND_NS  # Time to ask the publishers which one is active, on a busy machine.
 SLOW_PERIOD_NS = 20 * MILLISECOND_NS
@@ -106,6 +108,9 @@ class Injector:
         plans = [self.topology.processes[process.name] for process in processes]
         targets = sorted({plan.host_name for plan in plans}) if series.kind == "wipe" else [plan.name for plan in plans]
         event = FaultEvent(series.kind, targets, get_time_ns())
+        if series.kind == "pause_thread":
+            event.readers = set()  # It excuses nothing.
+            return event
         writer_hosts = [plan.host_name for plan in plans if plan.role in ("publisher", "receiver")]
         event.targeted_readers = {plan.name for plan in plans if plan.reader} | self.list_readers(writer_hosts)
         event.disturbs_publisher = any(plan.role in ("publisher", "feeder") for plan in plans)
@@ -146,6 +151,9 @@ class Injector:
         end_ns = event.start_ns + series.duration_ns
         if series.kind == "pause":
             event.end_ns = await pause_processes(processes, end_ns)
+        elif series.kind == "pause_thread":
+            generator = random.Random(f"{self.cluster.scenario.seed} threads {fault.start_ns}")
+            event.end_ns = await pause_threads(processes, series.duration_ns, generator)
         elif series.kind == "feed_gap":
             event.end_ns = await hold_word(processes, Word.IS_DISCARDING, 1, end_ns)
         elif series.kind == "slow" and series.update_delay_ns:
@@ -195,6 +203,14 @@ async def pause_processes(processes: Sequence[Process], end_ns: int) -> int:
     for process in processes:
         process.resume()
     return time_ns
+
+
+async def pause_threads(processes: Sequence[Process], duration_ns: int, generator: random.Random) -> int:
+    """Pause one thread of each process, and return the time just after they have resumed."""
+    process_ids = [process.process_id for process in processes if process.process_id and process.is_running]
+    threads = {process_id: choose_busy_thread(process_id, generator) for process_id in process_ids}
+    await asyncio.gather(*(asyncio.to_thread(pause_thread, *thread, duration_ns) for thread in threads.items()))
+    return get_time_ns()
 
 
 async def throttle_processes(processes: Sequence[Process], run_fraction: float, end_ns: int) -> int:

@@ -28,6 +28,7 @@ NAME_PATTERN = re.compile(r"[a-z][a-z0-9-]{0,23}")
 LINK_KEYS = {"hosts", "peers", "direction", "traffic", "group"}
 KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "pause": {"processes"},
+    "pause_thread": {"processes"},
     "slow": {"processes", "update_delay", "run_fraction"},
     "kill": {"processes", "restart"},
     "restart": {"processes"},
@@ -129,6 +130,8 @@ class HostGroup(Model):
     roles: list[Literal["publisher", "recovery", "relay"]] = []
     idle: Literal["spin", "sleep"] = "spin"
     ring_slots: int | None = None
+    send_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
+    receive_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
     readers: list[ReaderGroup] = []
 
     @root_validator(skip_on_failure=True)
