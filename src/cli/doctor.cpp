@@ -54,6 +54,7 @@ void run_doctor(const DoctorOptions& options) {
       run_check("multicast", [&] { return check_multicast(cluster, host, 0); }),
       run_check("mirror", [&] { return check_multicast(cluster, host, 1); }),
       run_check("multicast route", [&] { return check_multicast_route(cluster, host); }),
+      run_check("feed sockets", [&] { return check_feed_sockets(config.feed, cluster, host); }),
       run_check("feed", [&] { return check_feed(config.feed, cluster, host); }),
       run_check("paths", [&] { return check_paths(cluster, host); }),
       run_check("wire format", [&] { return check_wire_format(cluster, host); }),

@@ -33,6 +33,7 @@ struct Finding {
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_feed_sockets(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host);
 // Joins the feed's lines and listens briefly.
 [[nodiscard]] Finding check_feed(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host);
 

@@ -1,12 +1,17 @@
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <chrono>
 #include <memory>
+#include <sstream>
 #include <system_error>
 #include <thread>
 
 #include "cli/doctor_checks.hpp"
 #include "feed/live/udp_source.hpp"
+#include "metrics/statistics_file.hpp"
+#include "node/host_diagnosis.hpp"
+#include "transport/udp/socket_setup.hpp"
 
 namespace furlong {
 namespace {
@@ -55,7 +60,47 @@ Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, co
   return finding;
 }
 
+// The UDP sockets in this network namespace that are bound to the group's port, on its address or on any.
+std::size_t count_group_sockets(const Endpoint& group) {
+  std::size_t socket_count = 0;
+  std::ifstream table("/proc/net/udp");
+  if (!table) throw_errno("cannot read /proc/net/udp");
+  for (std::string line; std::getline(table, line);) {
+    std::string row_number;
+    std::string local_endpoint;
+    std::istringstream(line) >> row_number >> local_endpoint;
+    const auto is_bound_to = [&](std::uint32_t address) {
+      return local_endpoint == fmt::format("{:08X}:{:04X}", htonl(address), group.port);
+    };
+    if (is_bound_to(group.address) || is_bound_to(INADDR_ANY)) ++socket_count;
+  }
+  return socket_count;
+}
+
 }  // namespace
+
+Finding check_feed_sockets(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host) {
+  Finding finding{Severity::kSkipped, "this host receives no multicast feed"};
+  if (feed.source != FeedSourceKind::kUdp || !host.is_publisher) return finding;
+  const bool may_publisher_run = is_statistics_access_denied(host.directory, cluster.stream) ||
+                                 find_writer(read_statistics(host.directory, cluster.stream)) != nullptr;
+  for (const Endpoint& line : {feed.line_a, feed.line_b}) {
+    if (!is_multicast_address(line.address)) continue;
+    // Two lines can be one group on two interfaces.
+    const std::size_t own_count = may_publisher_run ? (feed.line_a == feed.line_b ? 2 : 1) : 0;
+    const std::size_t socket_count = count_group_sockets(line);
+    finding = {Severity::kOk, "no other program has a socket on a line's group"};
+    if (socket_count <= own_count) continue;
+    return {Severity::kWarning,
+            fmt::format("group={} has other_socket_count={}; with a second socket the kernel allocates a route for "
+                        "each datagram, and freeing those stalls the feed for milliseconds",
+                        format_endpoint(line), socket_count - own_count),
+            fmt::format("find the program with `ss -uanp sport = :{}`; capture with a packet socket, as tcpdump does, "
+                        "or on another host",
+                        line.port)};
+  }
+  return finding;
+}
 
 Finding check_feed(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host) try {
   if (feed.source != FeedSourceKind::kUdp || !host.is_publisher) {

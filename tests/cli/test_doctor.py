@@ -1,7 +1,10 @@
 import re
+import socket
+from pathlib import Path
 
 import pytest
 
+from support.loopback_cluster import wait_until
 from support.namespaces import run_in_namespaces
 
 pytestmark = pytest.mark.sanitize
@@ -34,6 +37,28 @@ def test_each_problem_has_its_remedy(cluster):
         ("CPU isolation", "ERROR", "cpu=1023 is not online"),
     ):
         assert findings[name][0] == expected_severity and expected_text in findings[name][1]
+
+
+@pytest.mark.parametrize("bound_address", ["239.255.71.1", "0.0.0.0"])
+def test_second_socket_on_the_feed_group_is_a_warning(cluster, bound_address):
+    cluster.edit_config("0.0.0.0:", "239.255.71.1:")
+
+    def read_findings():
+        doctor = cluster.start_command("doctor", cluster.config_path, "--host", "alpha", "--noise-duration", "1ms")
+        doctor.wait()
+        return doctor.log_path.read_text()
+
+    def check_without_and_with_capture():
+        assert re.search("ok +feed sockets", read_findings())
+        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as capture:
+            capture.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            capture.bind((bound_address, cluster.base_port + 10))
+            assert re.search("WARNING +feed sockets .*other_socket_count=1;", read_findings())
+
+    check_without_and_with_capture()
+    cluster.start_command("publisher", cluster.config_path, "--host", "alpha")
+    wait_until(lambda: f":{cluster.base_port + 10:04X} " in Path("/proc/net/udp").read_text(), "the line is bound")
+    check_without_and_with_capture()
 
 
 def test_strict_fails_for_warning(cluster):
