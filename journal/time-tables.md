@@ -16,7 +16,7 @@ The machines are VMs with 4 vCPUs, or 8 for the feed and the two publishers. The
 and carry about 400 MB/s out of a machine. Processors differ by up to a factor of 2 between machines, and speeds vary between runs.
 
 ```sh
-scripts/run-machine run separate-machines --set workload.duration=30s --output out --machines FEED HOST...
+scripts/run-machine run scenarios/machines/design-load.toml --set workload.duration=30s --output out --machines FEED HOST...
 scripts/run-machine check out
 ```
 

@@ -8,8 +8,10 @@ import pytest
 
 from furlong_scenario.hosts import connect_hosts, create_host
 from furlong_scenario.sandbox import call_in_sandbox
+from furlong_scenario.scenario import SCENARIO_DIRECTORY
 from furlong_scenario.system import SECOND_NS, mount_tmpfs
 
+SCENARIO_PATH = str(SCENARIO_DIRECTORY / "machines/design-load.toml")
 SMALL_RUN = ["workload.rate=2e4", "workload.burst_rate=1e5", "workload.instruments=1000", "workload.duration=2s",
              "workload.trace_duration=1s", "cluster.max_age=500ms", "cluster.network.idle_sleep=1ms",
              "cluster.failover.takeover_timeout=300ms", *(f"hosts.{index}.readers.1.count=1" for index in range(4)),
@@ -17,12 +19,12 @@ SMALL_RUN = ["workload.rate=2e4", "workload.burst_rate=1e5", "workload.instrumen
 
 
 def run_on_machines(script, directory, machine_count, overrides):
-    """Returns each machine's exit status and output. The script is called in the sandbox."""
+    """Returns each machine's exit status and output."""
     mount_tmpfs(directory / "hosts")
     hosts = [create_host(f"machine{index}", index, True, index * SECOND_NS, directory / "hosts" / str(index), 9000)
              for index in range(machine_count)]
     connect_hosts(hosts)
-    command = [script, "run", "separate-machines", "--start-delay=5", *(f"--set={item}" for item in overrides),
+    command = [script, "run", SCENARIO_PATH, "--start-delay=5", *(f"--set={item}" for item in overrides),
                "--machines", *(host.address for host in hosts)]
     processes = [subprocess.Popen(host.wrap_command([*command, f"--output={directory / host.name}"]),
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) for host in hosts]

@@ -18,7 +18,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/run-machine", description="One machine's part of a checked run.")
     commands = parser.add_subparsers(dest="command", required=True)
     run = commands.add_parser("run", help="run this machine's part of a scenario; start it on all machines at once")
-    run.add_argument("scenario", metavar="NAME_OR_TOML", help="such as separate-machines")
+    run.add_argument("scenario", metavar="NAME_OR_TOML", help="such as scenarios/machines/design-load.toml")
     run.add_argument("--machines", nargs="+", required=True, help="the feeder's machine, then one for each host")
     run.add_argument("--output", type=Path, required=True, help="a new directory; the feeder's gets every record")
     run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="replace a key of the scenario")
