@@ -9,6 +9,7 @@ Neither correction is a gain of the product. The branch `baseline-harness` is 27
 | 3960aaf | Report a scenario's bytes for each update |
 | 28b9d38 | Run a scenario on separate machines, and show where its time goes |
 | 3514d5a | Add scenarios for narrow unicast links, paused threads and the limits |
+| 3c32ad4 | Keep the scenario for real machines apart from the emulated ones |
 
 ## The tap stalled the feed
 
