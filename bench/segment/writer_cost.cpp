@@ -105,7 +105,7 @@ class RingStage {
     const auto get_update = [&](std::uint64_t index) { return TimedUpdateView{updates[index], 1}; };
     const auto get_key = [](std::uint64_t /*index*/, const Update& update) { return update.instrument_id + 1; };
     while (!updates.empty()) {
-      updates = updates.subspan(call_with_line_vectors([&](auto width) {
+      updates = updates.subspan(call_with_widest_vectors([&](auto width) {
         return writer_.append_run<width>(std::min(updates.size(), writer_.get_max_run_size()), writer_.get_position(),
                                          get_update, get_key);
       }));
@@ -238,7 +238,6 @@ int main(int argc, char** argv) try {
   app.add_option("--readers", settings.reader_count, "Threads that poll the ring, each on a CPU of its own");
   app.add_option("--rounds", settings.round_count)->check(CLI::PositiveNumber);
   app.add_option("--idle-ns", settings.idle_ns, "Time in system calls before each batch, which is then timed alone");
-  app.add_option("--avx512", furlong::is_avx512_enabled, "false keeps the ring to AVX2");
   CLI11_PARSE(app, argc, argv);
   const std::vector<int> cpus = list_cpus_descending();
   pin_to_cpu(cpus.front());

@@ -73,10 +73,6 @@ inline void stream_shared_vector(std::uint64_t* words, WordPair value) noexcept 
 [[gnu::target("avx2")]] inline void stream_shared_vector(std::uint64_t* words, const WordQuad& value) noexcept {
   asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<WordQuad*>(words)) : "x"(value));
 }
-
-[[FURLONG_AVX512]] inline void stream_shared_vector(std::uint64_t* words, const WordLine<kAvx512Width>::Vector& value) noexcept {
-  asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<WordLine<kAvx512Width>::Vector*>(words)) : "v"(value));
-}
 #endif
 
 // The last word is last in program order.

@@ -17,7 +17,6 @@ namespace furlong {
 inline constexpr std::size_t kWordsPerLine = 8;
 inline constexpr std::size_t kPortableWidth = 2;
 inline constexpr std::size_t kAvx2Width = 4;
-inline constexpr std::size_t kAvx512Width = 8;
 
 using WordPair [[gnu::vector_size(16), gnu::may_alias]] = std::uint64_t;
 // Passed by reference only, because its calling convention depends on the instruction set.
@@ -115,14 +114,6 @@ struct alignas(8 * Width) WordLine {
     });
   }
 
-  // Word Index must be zero.
-  template <std::size_t Index>
-  [[nodiscard]] WordLine insert_word(std::uint64_t word) const noexcept {
-    Words words{};
-    words[Index] = word;
-    return *this | make(words);
-  }
-
   [[nodiscard]] bool has_top_bit() const noexcept {
     Vector merged{};
     visit_indexes([&](std::size_t index) { merged |= vectors[index]; });
@@ -167,61 +158,6 @@ struct alignas(8 * Width) WordLine {
   }
 };
 
-#if defined(__x86_64__)
-// NOLINTBEGIN(portability-simd-intrinsics)
-#define FURLONG_AVX512 gnu::target("avx512f,avx512dq,avx512vl,bmi2")
-
-// One register. It has only the operations that a writer needs.
-template <>
-struct alignas(64) WordLine<kAvx512Width> {
-  using Vector [[gnu::vector_size(64), gnu::may_alias]] = std::uint64_t;
-  using Words = std::array<std::uint64_t, kWordsPerLine>;
-
-  Vector vectors[1];
-
-  template <typename Function>
-  [[gnu::always_inline]] static void visit_indexes(Function function) noexcept {
-    function(0);
-  }
-  [[nodiscard, FURLONG_AVX512]] static WordLine make(const Words& words) noexcept {
-    return {Vector{words[0], words[1], words[2], words[3], words[4], words[5], words[6], words[7]}};
-  }
-  template <std::size_t WordCount>
-  [[nodiscard, FURLONG_AVX512]] static WordLine load(const void* source) noexcept {
-    return {Vector(_mm512_maskz_loadu_epi64((1U << WordCount) - 1, source))};
-  }
-  template <std::size_t WordCount>
-  [[FURLONG_AVX512]] void store(void* target) const noexcept {
-    static_assert(WordCount == kWordsPerLine);
-    _mm512_storeu_si512(target, __m512i(vectors[0]));
-  }
-  template <std::size_t Index>
-  [[nodiscard, FURLONG_AVX512]] WordLine insert_word(std::uint64_t word) const noexcept {
-    return {Vector(_mm512_mask_set1_epi64(__m512i(vectors[0]), 1U << Index, static_cast<std::int64_t>(word)))};
-  }
-  [[nodiscard, FURLONG_AVX512]] std::uint64_t collect_top_bits() const noexcept {
-    return _mm512_movepi64_mask(__m512i(vectors[0]));
-  }
-  [[nodiscard, FURLONG_AVX512]] bool has_top_bit() const noexcept { return collect_top_bits() != 0; }
-  [[nodiscard, FURLONG_AVX512]] std::uint64_t fold_rotated(const Words& counts) const noexcept {
-    // The masked form, because GCC 12 warns about the undefined operand of the other.
-    const auto terms = Vector(_mm512_maskz_rolv_epi64(0xFF, __m512i(vectors[0]), __m512i(make(counts).vectors[0])));
-    const WordQuad quad =
-        __builtin_shufflevector(terms, terms, 0, 1, 2, 3) ^ __builtin_shufflevector(terms, terms, 4, 5, 6, 7);
-    const WordPair pair = __builtin_shufflevector(quad, quad, 0, 1) ^ __builtin_shufflevector(quad, quad, 2, 3);
-    return pair[0] ^ pair[1];
-  }
-  [[nodiscard, FURLONG_AVX512]] WordLine operator|(const WordLine& other) const noexcept {
-    return {vectors[0] | other.vectors[0]};
-  }
-  [[nodiscard, FURLONG_AVX512]] WordLine operator&(const WordLine& other) const noexcept {
-    return {vectors[0] & other.vectors[0]};
-  }
-  [[FURLONG_AVX512]] void operator+=(const WordLine& other) noexcept { vectors[0] += other.vectors[0]; }
-};
-// NOLINTEND(portability-simd-intrinsics)
-#endif
-
 template <std::size_t Width>
 using WidthConstant = std::integral_constant<std::size_t, Width>;
 
@@ -256,28 +192,6 @@ auto call_with_widest_vectors(Function function) noexcept {
     return call_with_avx2(function);
 #endif
   return call_portably(function);
-}
-
-#if defined(__x86_64__)
-// VBMI2 excludes the first processors with AVX-512, which lower their frequency for it. Tests clear this too.
-inline bool is_avx512_enabled =
-    is_avx2_enabled && __builtin_cpu_supports("avx512vbmi2") != 0 && __builtin_cpu_supports("avx512dq") != 0 && __builtin_cpu_supports("avx512vl") != 0;
-
-template <typename Function>
-[[FURLONG_AVX512, gnu::flatten]] auto call_with_avx512(Function& function) noexcept {
-  return function(WidthConstant<kAvx512Width>{});
-}
-#else
-inline bool is_avx512_enabled = false;
-#endif
-
-// The same, for a function that also takes kAvx512Width.
-template <typename Function>
-auto call_with_line_vectors(Function function) noexcept {
-#if defined(__x86_64__)
-  if (is_avx512_enabled && is_avx2_enabled) return call_with_avx512(function);
-#endif
-  return call_with_widest_vectors(function);
 }
 
 }  // namespace furlong

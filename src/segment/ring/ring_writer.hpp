@@ -76,7 +76,7 @@ class RingWriter : public RingView {
   }
   // Appends get_update(index), a struct like TimedUpdate, with first_sequence + index and get_key(index, update), for
   // each index below max_count, which is at most get_max_run_size(). Returns their number. Call it through
-  // call_with_line_vectors.
+  // call_with_widest_vectors.
   template <std::size_t Width, typename GetUpdate, typename GetKey>
   std::uint64_t append_run(std::uint64_t max_count, std::uint64_t first_sequence, GetUpdate get_update,
                            GetKey get_key) noexcept {
@@ -86,18 +86,19 @@ class RingWriter : public RingView {
     RecordLine* const staged = &staged_[position % kStagedCount];
     std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
     const Slot::Lap lap = get_slot_lap(position);
-    WordLine<Width> sequence = pack_sequence<Width>(first_sequence);
+    WordLine<Width> sequence = pack_numbers<Width>(first_sequence, 0);
     std::uint64_t count = 0;
     for (; count != max_count; ++count) {
       const auto& timed = get_update(count);
       const std::uint32_t key = get_key(count, timed.update);
       if (key == kEndOfRun) [[unlikely]]
         break;
-      WordLine<Width> record = (WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update) | sequence).template insert_word<kOriginTimeIndex>(timed.origin_time_ns);
+      WordLine<Width> record = WordLine<Width>::template load<sizeof(Update) / 8>(&timed.update) |
+                               (pack_numbers<Width>(0, timed.origin_time_ns) | sequence);
       slots[count].write(position + count, lap, record);
       record.template store<kWordsPerLine>(&staged[count]);
       keys[count] = key;
-      sequence += pack_sequence<Width>(1);
+      sequence += pack_numbers<Width>(1, 0);
     }
     position_ = position + count;
     return count;
@@ -112,11 +113,10 @@ class RingWriter : public RingView {
 
  private:
   static constexpr std::uint64_t kStagedCount = kMaxBatchSize + kMaxLag;
-  static constexpr std::size_t kOriginTimeIndex = offsetof(Record, origin_time_ns) / 8;
 
   template <std::size_t Width>
-  [[nodiscard]] static WordLine<Width> pack_sequence(std::uint64_t sequence) noexcept {
-    return WordLine<Width>::make({0, 0, 0, 0, 0, sequence, 0, 0});
+  [[nodiscard]] static WordLine<Width> pack_numbers(std::uint64_t sequence, std::int64_t origin_time_ns) noexcept {
+    return WordLine<Width>::make({0, 0, 0, 0, 0, sequence, static_cast<std::uint64_t>(origin_time_ns), 0});
   }
   // Loads each word by itself. A load that spans two recent stores, as in a copy of a temporary, waits until every
   // earlier store has left the store buffer, those of the slots included.

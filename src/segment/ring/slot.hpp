@@ -41,7 +41,7 @@ class alignas(64) Slot {
       return stream_shared_line(words_.data(), line | make_line<Width>(lap.tag, version));
     }
     const std::uint64_t version = lap.base_version | compute_checksum(position, record, 0);
-    stream_shared_line(words_.data(), (record | make_line<Width>(lap.tag, 0)).template insert_word<kVersionIndex>(version));
+    stream_shared_line(words_.data(), record | make_line<Width>(lap.tag, version));
   }
 
   // Precedes write() in a slot that a dead writer may have begun, whose words can have the current lap tag already.
