@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <tuple>
 
 #include "furlong/clock.hpp"
 #include "os/clock_identity.hpp"
@@ -28,7 +29,7 @@ inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << kIndexKeyBits) - 2;
 inline constexpr std::int64_t kMaxAgeLimitNs = 86'400 * kSecondNs;
 static_assert(kMinRingSlots % kKeysPerIndexLine == 0);
 
-// Constant for the lifetime of a segment file, except that a new writer sets max_age_ns and site_id.
+// Each new writer sets max_age_ns, site_id and the fields of later releases. The rest is constant in a segment file.
 struct SegmentGeometry {
   std::uint64_t magic = kSegmentMagic;
   std::uint32_t format_version = kSegmentFormatVersion;
@@ -41,6 +42,17 @@ struct SegmentGeometry {
   std::uint32_t partition_index = 0;  // A segment holds one partition of its stream.
   std::uint32_t partition_count = 1;
   std::uint64_t site_id = 0;  // hash_text of the name of the host's site, or 0.
+  // Later releases add fields here.
+
+  // Whether a writer with `other` can continue this segment.
+  [[nodiscard]] bool has_same_constants(const SegmentGeometry& other) const noexcept {
+    const auto get_constants = [](const SegmentGeometry& geometry) {
+      return std::tie(geometry.magic, geometry.format_version, geometry.max_instruments, geometry.stream_id,
+                      geometry.ring_slots, geometry.clock, geometry.user_kind_count, geometry.partition_index,
+                      geometry.partition_count);
+    };
+    return get_constants(*this) == get_constants(other);
+  }
   friend bool operator==(const SegmentGeometry&, const SegmentGeometry&) = default;
 };
 

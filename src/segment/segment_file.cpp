@@ -121,9 +121,7 @@ std::optional<SegmentFile> SegmentFile::reuse_file(const std::string& path, cons
   SegmentGeometry existing;
   if (!descriptor.is_open() || pread(descriptor.get(), &existing, sizeof(existing), 0) != sizeof(existing))
     return std::nullopt;
-  existing.max_age_ns = geometry.max_age_ns;
-  existing.site_id = geometry.site_id;
-  if (existing != geometry ||
+  if (!existing.has_same_constants(geometry) ||
       static_cast<std::size_t>(get_file_status(descriptor, path).st_size) != get_segment_size(geometry)) {
     return std::nullopt;
   }
@@ -242,7 +240,7 @@ std::optional<SegmentFile> SegmentFile::open_for_reader(const std::string& direc
 bool SegmentFile::is_current() const noexcept {
   struct stat status {};
   return lstat(path_.c_str(), &status) == 0 && status.st_dev == device_ && status.st_ino == inode_ &&
-         std::cmp_equal(status.st_size, get_bytes().size()) && !guard_.was_triggered();
+         std::cmp_greater_equal(status.st_size, get_bytes().size()) && !guard_.was_triggered();
 }
 
 }  // namespace furlong

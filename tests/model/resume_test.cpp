@@ -10,12 +10,11 @@
 namespace furlong::test_support {
 namespace {
 
-constexpr UpdateKind kUserKind{16};
 constexpr SegmentGeometry kGeometry{
-    .max_instruments = 8, .ring_slots = 64, .max_age_ns = kSecondNs, .user_kind_count = 1};
+    .max_instruments = 8, .ring_slots = 64, .max_age_ns = kSecondNs, .user_kind_count = 2};
 
-Update make_user_value(std::uint32_t instrument_id, std::uint64_t word) {
-  Update update{.instrument_id = instrument_id, .kind = kUserKind};
+Update make_user_value(std::uint32_t instrument_id, std::uint64_t word, std::uint32_t kind_index = 0) {
+  Update update{.instrument_id = instrument_id, .kind = get_user_kind(kind_index)};
   update.payload_words = {word, word + 1, word + 2};
   return update;
 }
@@ -41,7 +40,16 @@ const std::vector<Update> kUpdates{make_definition(0, 1, {{'A'}}),
                                    make_definition(0, 15, {{'C'}}),
                                    make_definition(0, 16, {{'D'}}),
                                    make_trade(0, 17, {15, 3}),
-                                   make_trade(1, 18, {16, 4})};
+                                   make_trade(1, 18, {16, 4}),
+                                   make_quote(1, 19, {9, 10, 11, 12}),
+                                   make_quote(1, 20, {13, 14, 15, 16}),
+                                   make_definition(1, 21, {{'A'}}),
+                                   make_user_value(1, 300),
+                                   make_user_value(1, 400, 1),
+                                   make_user_value(1, 500, 1),
+                                   make_invalidation(1, 22, kUserValuesValid),
+                                   make_user_value(1, 600, 1),
+                                   make_trade(2, 23, {17, 5})};
 
 void install_empty_table(SegmentWriter& writer) { writer.install({.epoch = {1, 1}}, {}, {}, 0); }
 
@@ -79,8 +87,9 @@ void expect_equal_tables(const SegmentWriter& writer, const SegmentWriter& expec
     InstrumentState entry;
     ASSERT_TRUE(writer.read_entry(instrument_id, entry));
     EXPECT_EQ(entry, expected.get_entry(instrument_id)) << "instrument_id=" << instrument_id;
-    if (entry.user_kinds == 0) continue;
-    EXPECT_EQ(writer.load_user_value(instrument_id, 0).payload, expected.load_user_value(instrument_id, 0).payload);
+    detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+      EXPECT_EQ(writer.load_user_value(instrument_id, kind_index), expected.load_user_value(instrument_id, kind_index));
+    });
   }
 }
 

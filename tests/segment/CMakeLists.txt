@@ -1,4 +1,5 @@
 furlong_add_test(segment furlong::client)
 if(FURLONG_BUILD_TESTS)
   target_link_options(segment_test PRIVATE LINKER:--wrap=posix_fallocate)
+  add_subdirectory(later_release)
 endif()

@@ -15,12 +15,14 @@ struct alignas(64) TableEntry {
   std::uint64_t first_spare_word = 0;
   InstrumentState state;
   std::uint64_t last_spare_word = 0;
+  // Later releases add fields here, once they have used the spare words.
 };
 static_assert(offsetof(TableEntry, state) + offsetof(InstrumentState, quote) == 32);
 
-// Of a defined instrument's entry.
+// Of a defined instrument's entry. It is safe to return true, as for any kind that is added later.
 [[nodiscard]] constexpr bool changes_second_line(UpdateKind kind) noexcept {
-  return kind == UpdateKind::kTrade || kind == UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary;
+  return kind != UpdateKind::kQuote && kind != UpdateKind::kStatus && kind != UpdateKind::kInvalidation &&
+         !is_user_kind(kind);
 }
 
 // The memory of a state table. Each id has a row: an entry, and a value for each user-defined kind.

@@ -120,8 +120,8 @@ class RowChange {
   std::uint64_t checksum_ = 0;
 };
 
-// Applies the leading records that replace a valid quote, trade or user value, and so change no flag of their entry.
-// Returns their number. For those, it is a faster form of apply_fields.
+// Applies the leading records that replace a valid quote, trade or user value, or repeat a valid symbol, and so
+// change no flag of their entry. Returns their number. For those, it is a faster form of apply_fields.
 std::size_t replace_values(std::span<const RecordLine> records, const TableRows rows, std::byte* shared_bytes,
                            ChangeLog& log, const detail::FeedGapMark feed_gap) noexcept {
   const RecordLine* record = records.data();
@@ -150,6 +150,10 @@ std::size_t replace_values(std::span<const RecordLine> records, const TableRows 
       const WordQuad volumes = WordQuad{} + volume;
       value = __builtin_shufflevector(value, volumes, 1, 2, 0, 7);
       change.replace_value(kTradeOffset, value, record->sequence);
+    } else if (update.kind == UpdateKind::kDefinition) {
+      if (!state.has_valid(kDefinitionValid) || state.symbol != update.symbol || moves_symbol(update)) break;
+      std::memcpy(&value, &get_field(entry, kQuoteOffset), sizeof(value));  // Only the sequence changes.
+      change.replace_value(kQuoteOffset, value, record->sequence);
     } else {
       const std::uint32_t kind_index = get_user_kind_index(update.kind);
       if (kind_index >= rows.user_kind_count || !state.has_valid(kUserValuesValid) ||

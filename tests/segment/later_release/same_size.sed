@@ -1,0 +1,1 @@
+# Nothing that changes the regions.
