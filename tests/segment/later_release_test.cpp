@@ -43,7 +43,7 @@ class LaterRelease : public testing::TestWithParam<std::vector<std::string>> {
 TEST_P(LaterRelease, SubscriberReadsLargerStructsAndSkipsUnknownRegionsAndRecords) {
   ASSERT_EQ(run_later_writer(LARGER_WRITER_PATH, 1000), kInstalledStatus);
   const SegmentFile file = open_segment();
-  const RegionList& regions = reinterpret_cast<const SegmentHeader*>(file.get_bytes().data())->regions;
+  const RegionList regions = reinterpret_cast<const SegmentHeader*>(file.get_bytes().data())->regions;
   const RegionList planned = plan_regions(file.get_view().get_geometry());
   ASSERT_EQ(regions[0].kind, RegionKind{100});
   ASSERT_GT(regions[3].element_size, planned[2].element_size);
