@@ -1,6 +1,7 @@
 // The smallest feed handler for a sequenced feed; itch/ has one for a real exchange.
 // Run it on each publisher host: one is active, and the others stand by.
-// SIGINT and SIGTERM hand over first. Usage: feed_handler CONFIG [HOST]
+// The cluster file needs [feed] max_clock_error. SIGINT and SIGTERM hand over first.
+// Usage: feed_handler CONFIG [HOST]
 
 #include <furlong/publisher.hpp>
 
@@ -49,12 +50,13 @@ class SyntheticFeed {
     const std::vector<furlong::Update> updates = get_sequence() == 1 ? make_state() : make_quotes();
     log_refusal(
         publisher.publish_message({get_session_start_ns(), get_sequence(), feed_time_ns_, empty_time_ns_, updates}));
-    if (feed_time_ns_ % furlong::kSecondNs == 0) restate_instruments(publisher);
+    load_snapshot(publisher);
   }
 
   // Supplies what a late start or a feed gap has missed.
-  void restate_instruments(furlong::Publisher& publisher) const {
-    log_refusal(publisher.publish_restatement({get_session_start_ns(), get_sequence() + 1, make_state()}));
+  void load_snapshot(furlong::Publisher& publisher) const {
+    if (!publisher.needs_snapshot()) return;
+    log_refusal(publisher.load_snapshot({get_session_start_ns(), get_sequence() + 1, make_state()}));
   }
 
  private:
@@ -101,7 +103,7 @@ int main(int argc, char** argv) try {
   for (const int signal_number : {SIGINT, SIGTERM}) std::signal(signal_number, [](int) { is_stop_requested = 1; });
   furlong::Publisher publisher({.config_path = argv[1], .host = argc == 3 ? argv[2] : ""});
   SyntheticFeed feed;
-  feed.restate_instruments(publisher);
+  feed.load_snapshot(publisher);
   while (is_stop_requested == 0) {
     feed.publish_next_message(publisher);
     if (publisher.is_segment_removed()) return 1;  // A restart creates it again.

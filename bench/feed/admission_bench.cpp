@@ -7,7 +7,7 @@
 #include <random>
 #include <vector>
 
-#include "protocol/publisher/feed_admission.hpp"
+#include "protocol/sequencer/feed_admission.hpp"
 #include "scenario/records/process.hpp"
 
 namespace furlong {
@@ -24,6 +24,8 @@ struct CountingSink final : FeedSink {
   void apply_updates(const UpdateRun& run, std::int64_t /*origin_time_ns*/) noexcept override {
     update_count += run.updates.size();
   }
+  [[nodiscard]] bool needs_snapshot() const noexcept override { return false; }
+  void load_snapshot(std::span<const Update> /*updates*/, std::int64_t /*now_ns*/) noexcept override {}
   void confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& /*times*/) noexcept override {}
 
   std::uint64_t update_count = 0;
@@ -41,7 +43,7 @@ std::vector<Update> generate_updates() {
 }
 
 double measure_cost_ns(std::span<const Update> updates, std::size_t batch_size) {
-  const ClusterConfig config;
+  const ClusterConfig config{.feed_clock = FeedClock::kDeclared};
   std::int64_t now_ns = kSecondNs;
   const PublisherClocks clocks{[&] { return now_ns; }, [&] { return kSessionStartNs + now_ns; }};
   StreamState stream;

@@ -38,7 +38,7 @@ bool FeedReceiver::poll_sockets() {
     if (hole && now_ns - hole->detection_time_ns >= kLineSkewNs) {
       request_messages(session_->get_name(), request_window_, {hole->first_sequence, hole->message_count}, now_ns);
     }
-    session_->run_periodic_work(now_ns, options_.restatement_period_ns);
+    session_->run_periodic_work(now_ns);
   }
   return has_received;
 }

@@ -52,15 +52,16 @@ std::span<const furlong::Update> Normalizer::apply_message(std::string_view mess
   return updates_;
 }
 
-std::span<const furlong::Update> Normalizer::restate_instrument(std::uint32_t instrument_id) {
+std::span<const furlong::Update> Normalizer::make_snapshot() {
   updates_.clear();
-  const Instrument& instrument = instruments_.at(instrument_id);
-  if (!instrument.symbol) return updates_;
-  updates_.push_back(furlong::make_definition(instrument_id, time_ns_, *instrument.symbol));
-  add_status(instrument_id);
-  updates_.push_back(furlong::make_quote(instrument_id, instrument.quote_time_ns, instrument.book.get_quote()));
-  if (has_all_trades_) {
-    updates_.push_back(furlong::make_trade_summary(instrument_id, instrument.trade_time_ns, instrument.trades));
+  for (std::uint32_t id = 0; id < instruments_.size(); ++id) {
+    const Instrument& instrument = instruments_[id];
+    if (!instrument.symbol) continue;
+    updates_.push_back(furlong::make_definition(id, time_ns_, *instrument.symbol));
+    add_status(id);
+    updates_.push_back(furlong::make_quote(id, instrument.quote_time_ns, instrument.book.get_quote()));
+    if (has_all_trades_)
+      updates_.push_back(furlong::make_trade_summary(id, instrument.trade_time_ns, instrument.trades));
   }
   return updates_;
 }

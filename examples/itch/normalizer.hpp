@@ -24,10 +24,8 @@ class Normalizer {
   // Throws std::runtime_error for a message that is truncated or contradicts the book.
   std::span<const furlong::Update> apply_message(std::string_view message);
 
-  // Every field of one instrument that this object knows. Empty for an id without a definition.
-  std::span<const furlong::Update> restate_instrument(std::uint32_t instrument_id);
-  // Every id with a definition is below it.
-  [[nodiscard]] std::uint32_t get_instrument_count() const { return instruments_.size(); }
+  // Every field of every instrument that this object knows.
+  std::span<const furlong::Update> make_snapshot();
 
  private:
   struct Instrument {

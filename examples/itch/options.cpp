@@ -27,8 +27,6 @@ void set_option(Options& options, std::string_view name, std::string_view value)
   } else if (name == "--snapshot-server") {
     options.snapshot_server = {parse_endpoint(name, value), read_credential("GLIMPSE_USERNAME", 6),
                                read_credential("GLIMPSE_PASSWORD", 10)};
-  } else if (name == "--restatement-period-ms") {
-    options.restatement_period_ns = parse_decimal(name, value, 3'600'000) * furlong::kMillisecondNs;
   } else if (name == "--time-zone") {
     options.time_zone = value;
   } else {

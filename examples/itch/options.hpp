@@ -17,7 +17,6 @@ inline constexpr std::string_view kUsage = R"(usage: itch_handler CONFIG OPTION.
   --request-server ADDRESS:PORT  Required. The re-request server.
   --snapshot-server ADDRESS:PORT A late start uses this GLIMPSE server, instead of requesting the whole session.
                                  The login is $GLIMPSE_USERNAME and $GLIMPSE_PASSWORD.
-  --restatement-period-ms N      Default: 1000.
   --time-zone TZ                 The exchange's, in the format of $TZ. Default: US Eastern.
   --sleep                        Sleep instead of spinning while the feed is idle.
 )";
@@ -28,7 +27,6 @@ struct Options {
   in_addr local_address{};
   sockaddr_in request_server{};
   std::optional<SnapshotServer> snapshot_server;
-  std::int64_t restatement_period_ns = furlong::kSecondNs;
   std::string time_zone = "EST5EDT,M3.2.0,M11.1.0";
   bool sleeps = false;
 };

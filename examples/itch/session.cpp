@@ -44,13 +44,11 @@ void Session::add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns)
   }
 }
 
-void Session::run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns) {
+void Session::run_periodic_work(std::int64_t now_ns) {
   if (snapshot_client_) return receive_snapshot(now_ns);
-  const std::uint32_t instrument_count = normalizer_.get_instrument_count();
-  if (now_ns < next_restatement_time_ns_ || instrument_count == 0 || sequencer_.find_hole()) return;
-  next_restatement_time_ns_ = now_ns + restatement_period_ns / instrument_count;
-  restated_instrument_id_ = (restated_instrument_id_ + 1) % instrument_count;
-  restate_instrument(restated_instrument_id_, sequencer_.get_next_sequence());
+  if (now_ns < next_snapshot_check_ns_) return;
+  next_snapshot_check_ns_ = now_ns + 10 * furlong::kMillisecondNs;
+  if (publisher_.needs_snapshot()) load_snapshot(sequencer_.get_next_sequence());
 }
 
 void Session::publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns) {
@@ -60,7 +58,8 @@ void Session::publish_message(std::uint64_t sequence, std::string_view message, 
     updates = normalizer_.apply_message(message);
   } else if (feed_time_ns_ == furlong::kNoFeedTime) {
     // An empty message has its predecessor's time, which a snapshot does not state. The snapshot also holds after it.
-    return restate_all_instruments(sequence + 1);
+    publisher_.publish_feed_gap();
+    return load_snapshot(sequence + 1);
   }
   log_refusal(publisher_.publish_message({.session_start_ns = times_.start_ns,
                                           .sequence = sequence,
@@ -69,13 +68,9 @@ void Session::publish_message(std::uint64_t sequence, std::string_view message, 
                                           .updates = updates}));
 }
 
-void Session::restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence) {
-  const std::span<const furlong::Update> updates = normalizer_.restate_instrument(instrument_id);
-  if (!updates.empty()) log_refusal(publisher_.publish_restatement({times_.start_ns, next_sequence, updates}));
-}
-
-void Session::restate_all_instruments(std::uint64_t next_sequence) {
-  for (std::uint32_t id = 0; id < normalizer_.get_instrument_count(); ++id) restate_instrument(id, next_sequence);
+void Session::load_snapshot(std::uint64_t next_sequence) {
+  if (next_sequence > 1)
+    log_refusal(publisher_.load_snapshot({times_.start_ns, next_sequence, normalizer_.make_snapshot()}));
 }
 
 void Session::receive_snapshot(std::int64_t now_ns) {
@@ -83,7 +78,7 @@ void Session::receive_snapshot(std::int64_t now_ns) {
       snapshot_client_->receive_messages([&](std::string_view message) { normalizer_.apply_message(message); }, now_ns);
   if (!next_sequence) return;
   snapshot_client_.reset();
-  restate_all_instruments(*next_sequence);
+  load_snapshot(*next_sequence);
   sequencer_.start_delivery(*next_sequence);
 }
 

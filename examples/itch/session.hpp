@@ -21,8 +21,8 @@ class Session {
   // These three throw std::runtime_error if the books cannot be right.
   void check_packet_date(const MoldPacket& packet, bool is_live, std::int64_t now_ns) const;
   void add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns);
-  // Receives the snapshot. After that, it restates every instrument once in each restatement_period_ns.
-  void run_periodic_work(std::int64_t now_ns, std::int64_t restatement_period_ns);
+  // Receives the snapshot. After that, it gives the publisher its books whenever that has a feed gap.
+  void run_periodic_work(std::int64_t now_ns);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] std::int64_t get_start_ns() const { return times_.start_ns; }
@@ -30,8 +30,7 @@ class Session {
 
  private:
   void publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns);
-  void restate_instrument(std::uint32_t instrument_id, std::uint64_t next_sequence);
-  void restate_all_instruments(std::uint64_t next_sequence);
+  void load_snapshot(std::uint64_t next_sequence);
   void receive_snapshot(std::int64_t now_ns);
   void check_repeated_packet(const MoldPacket& packet) const;
   void log_refusal(furlong::PublishResult result);
@@ -46,8 +45,7 @@ class Session {
   Sequencer sequencer_;
   std::optional<SnapshotClient> snapshot_client_;
   std::int64_t feed_time_ns_ = furlong::kNoFeedTime;  // The running maximum of the messages' times.
-  std::uint32_t restated_instrument_id_ = 0;
-  std::int64_t next_restatement_time_ns_ = 0;
+  std::int64_t next_snapshot_check_ns_ = 0;
   std::int64_t next_log_time_ns_ = 0;
 };
 

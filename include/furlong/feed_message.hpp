@@ -41,14 +41,14 @@ struct FeedBatch {
 struct FeedHeartbeat {
   std::int64_t session_start_ns = 0;
   std::uint64_t next_sequence = 0;
-  std::int64_t feed_time_ns = kNoFeedTime;  // Without one, a delay before the arrival is invisible.
+  std::int64_t feed_time_ns = kNoFeedTime;  // Without one, it keeps prices fresh only with age_from = "arrival".
   std::int64_t arrival_time_ns = 0;
 };
 
-// Current values from a snapshot channel or from the handler's own book, exact after every message below next_sequence.
-// They take no sequence, and make nothing fresh. A trade among them adds no volume. If they are ahead of the messages,
-// they wait for next_sequence.
-struct FeedRestatement {
+// The whole table, from a snapshot channel or from the handler's own book, exact after every message below
+// next_sequence, which is at least 2. Every field that it lacks is invalid. It makes nothing fresh, and a trade in it
+// adds no volume.
+struct FeedSnapshot {
   std::int64_t session_start_ns = 0;
   std::uint64_t next_sequence = 0;
   std::span<const Update> updates;
@@ -66,10 +66,12 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kInvalidSequence,
   kInvalidArrivalTime,
   kSupersededSession,
-  kOutOfSequence,  // A heartbeat ahead or of another session, a restatement behind, or an arrival before a reset.
+  kOutOfSequence,  // A heartbeat ahead or of another session, a snapshot behind, or an arrival before a reset.
   kInvalidSessionStart,
   kInvalidFeedTime,
   kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.
+  kSnapshotNotNeeded,
+  kUnorderedFeed,
 };
 // clang-format on
 

@@ -328,6 +328,8 @@ typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_INVALID_SESSION_START,
   FURLONG_PUBLISH_INVALID_FEED_TIME,
   FURLONG_PUBLISH_FEED_CONFLICT,
+  FURLONG_PUBLISH_SNAPSHOT_NOT_NEEDED,
+  FURLONG_PUBLISH_UNORDERED_FEED,
 } FurlongPublishResult;
 
 // feed_message.hpp defines the fields of the next four structs. session_start_ns and feed_time_ns are in nanoseconds
@@ -362,13 +364,13 @@ typedef struct FurlongFeedHeartbeat {
   int64_t arrival_time_ns;
 } FurlongFeedHeartbeat;
 
-// Current values that are exact after every message below next_sequence. They take no sequence, and make nothing fresh.
-typedef struct FurlongFeedRestatement {
+// The whole table, exact after every message below next_sequence. Every field that it lacks is invalid.
+typedef struct FurlongFeedSnapshot {
   int64_t session_start_ns;
   uint64_t next_sequence;
   const FurlongUpdate* updates;
   size_t update_count;
-} FurlongFeedRestatement;
+} FurlongFeedSnapshot;
 
 // `host` may be NULL if the file has one publisher host. Returns NULL on failure, and then fills `error` unless that is
 // NULL. Call one of the publish functions or furlong_publisher_poll continuously from then on.
@@ -384,16 +386,21 @@ FurlongPublishResult furlong_publisher_publish_feed_batch(FurlongPublisher* publ
                                                           const FurlongFeedBatch* batch) FURLONG_NOEXCEPT;
 FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* publisher,
                                                               const FurlongFeedHeartbeat* heartbeat) FURLONG_NOEXCEPT;
-FurlongPublishResult furlong_publisher_publish_feed_restatement(
-    FurlongPublisher* publisher, const FurlongFeedRestatement* restatement) FURLONG_NOEXCEPT;
+FurlongPublishResult furlong_publisher_load_snapshot(FurlongPublisher* publisher,
+                                                     const FurlongFeedSnapshot* snapshot) FURLONG_NOEXCEPT;
+bool furlong_publisher_needs_snapshot(const FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
-// For a feed without sequence numbers. After any of the four calls above, it is refused.
+// For a feed without sequence numbers. After any sequenced call, it is refused.
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
+// The same with the source's time, which a standby needs. Without updates it is a heartbeat.
+FurlongPublishResult furlong_publisher_publish_timed(FurlongPublisher* publisher, const FurlongUpdate* updates,
+                                                     size_t update_count, int64_t arrival_time_ns,
+                                                     int64_t feed_time_ns) FURLONG_NOEXCEPT;
 // In a sequenced feed it states nothing, and only polls.
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
 
-// States that the feed lost updates that no jump in a sequence will show.
+// States that this handler has lost updates since its last call.
 void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
 // Does the periodic work without a heartbeat. Returns whether there was any.

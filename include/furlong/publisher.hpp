@@ -33,7 +33,8 @@ struct PublisherOptions {
 class Publisher {
  public:
   // Listens for a running publisher first, for the takeover timeout or 120 ms at most. Throws std::runtime_error for a
-  // bad configuration, a socket error, or a segment that already has a writer.
+  // bad configuration, a socket error, or a segment that already has a writer. The file's [feed] table must have
+  // max_clock_error, or age_from = "arrival".
   explicit Publisher(const PublisherOptions& options);
   Publisher(const ClusterConfig& config, const std::string& host);
   Publisher(Publisher&&) noexcept;
@@ -46,22 +47,28 @@ class Publisher {
   PublishResult publish_message(const FeedMessage& message) noexcept;
   PublishResult publish_batch(const FeedBatch& batch) noexcept;
   PublishResult publish_heartbeat(const FeedHeartbeat& heartbeat) noexcept;
-  // Makes fields valid again after a feed gap or a late start. Readers get only the updates that change something.
-  PublishResult publish_restatement(const FeedRestatement& restatement) noexcept;
+  // Replaces the whole table after a late start or a feed gap. It reaches readers as a new epoch, and only if no
+  // publisher has a more complete table.
+  PublishResult load_snapshot(const FeedSnapshot& snapshot) noexcept;
+  // True while this publisher has no state of a sequenced feed, or a feed gap that no snapshot has followed. In a
+  // standby it takes a lock, so ask from a timer.
+  [[nodiscard]] bool needs_snapshot() const noexcept;
 
-  // For a feed without sequence numbers: this object is then its own feed session. After any of the four calls above,
-  // it returns kInvalidSequence. arrival_time_ns is as in FeedMessage. A refused call is a feed gap.
-  PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept;
-  PublishResult publish(const Update& update, std::int64_t arrival_time_ns) noexcept {
-    return publish(std::span(&update, 1), arrival_time_ns);
+  // For a feed without sequence numbers: this object is then its own feed session, in which each status and volume is
+  // unknown until it is published. After any sequenced call, it returns kInvalidSequence. The times are as in
+  // FeedMessage, and a standby needs feed_time_ns. A refused call is a feed gap.
+  PublishResult publish(std::span<const Update> updates, std::int64_t arrival_time_ns,
+                        std::int64_t feed_time_ns = kNoFeedTime) noexcept;
+  PublishResult publish(const Update& update, std::int64_t arrival_time_ns,
+                        std::int64_t feed_time_ns = kNoFeedTime) noexcept {
+    return publish(std::span(&update, 1), arrival_time_ns, feed_time_ns);
   }
-  // States that such a feed was alive and fully published at arrival_time_ns. It is cheap enough to call in a spin
-  // loop. In a sequenced feed it states nothing, and only polls.
-  void publish_heartbeat(std::int64_t arrival_time_ns) noexcept;
+  // States that such a feed was alive and fully published at these times. It is cheap enough to call in a spin loop. In
+  // a sequenced feed it states nothing, and only polls.
+  void publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns = kNoFeedTime) noexcept;
 
-  // States that the feed lost updates that no jump in a sequence will show. With a sequenced feed, every reader gets a
-  // feed gap, also if this publisher is a standby. To let another publisher supply a lost message, skip its sequence
-  // instead.
+  // States that this handler has lost updates since its last call. As with a jump in the sequence, another publisher
+  // that has no such loss supplies the state.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.

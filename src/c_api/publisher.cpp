@@ -49,12 +49,23 @@ FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* 
                                              .arrival_time_ns = heartbeat->arrival_time_ns}));
 }
 
-FurlongPublishResult furlong_publisher_publish_feed_restatement(FurlongPublisher* publisher,
-                                                                const FurlongFeedRestatement* restatement) noexcept {
-  return static_cast<FurlongPublishResult>(publisher->instance.publish_restatement(
-      {.session_start_ns = restatement->session_start_ns,
-       .next_sequence = restatement->next_sequence,
-       .updates = view_updates(restatement->updates, restatement->update_count)}));
+FurlongPublishResult furlong_publisher_load_snapshot(FurlongPublisher* publisher,
+                                                     const FurlongFeedSnapshot* snapshot) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.load_snapshot({.session_start_ns = snapshot->session_start_ns,
+                                         .next_sequence = snapshot->next_sequence,
+                                         .updates = view_updates(snapshot->updates, snapshot->update_count)}));
+}
+
+bool furlong_publisher_needs_snapshot(const FurlongPublisher* publisher) noexcept {
+  return publisher->instance.needs_snapshot();
+}
+
+FurlongPublishResult furlong_publisher_publish_timed(FurlongPublisher* publisher, const FurlongUpdate* updates,
+                                                     size_t update_count, int64_t arrival_time_ns,
+                                                     int64_t feed_time_ns) noexcept {
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish(view_updates(updates, update_count), arrival_time_ns, feed_time_ns));
 }
 
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,

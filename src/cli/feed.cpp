@@ -69,8 +69,7 @@ void run_feed(const FeedOptions& options) {
   // The trace has the refresh cycle, so that each run has the same sequences, and a stale part has no refresh.
   FeedSender sender({.config_path = options.config_path, .address = options.address, .sends_refreshes = false});
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
-  const std::int64_t max_age_ns = config.cluster.max_age_ns + config.cluster.max_feed_delay_ns;
-  PacedSource source(make_trace(feed, config.cluster.max_instruments, use, max_age_ns),
+  PacedSource source(make_trace(feed, config.cluster.max_instruments, use, config.cluster.max_age_ns),
                      {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});
   pin_thread(options.cpu, "--cpu");
   spdlog::info("sending {}", feed.path.empty() ? "generated prices" : escape_text(feed.path));

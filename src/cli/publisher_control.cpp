@@ -19,7 +19,6 @@ namespace {
 struct ControlOptions {
   HostArguments host;
   std::int64_t timeout_ns = 3 * kSecondNs;
-  bool is_clock_reset = false;
 };
 
 std::unique_ptr<Counters> find_publisher_counters(const ClusterConfig& cluster, const HostConfig& host) {
@@ -95,20 +94,6 @@ void run_feed_reset(const ControlOptions& options) {
   fmt::print("host {} reset the feed; every host now accepts the next session that it publishes\n", host.name);
 }
 
-void run_clock_reset(const ControlOptions& options) {
-  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
-  const HostConfig& host = select_publisher(cluster, options.host.host_name);
-  if (read_publisher_counter(cluster, host, Counter::kIsActive) == 0) {
-    throw std::runtime_error(
-        fmt::format(R"(host "{}" is a standby; run this on the active publisher's host)", host.name));
-  }
-  if (!send_and_await_change(cluster, host, kClockResetRequest, Counter::kFeedResets, options.timeout_ns)) {
-    throw std::runtime_error(fmt::format(R"(the publisher of host "{}" did not answer within {})", host.name,
-                                         format_duration(options.timeout_ns)));
-  }
-  fmt::print("host {} forgot the feed's best delay; the present delay now counts as timely\n", host.name);
-}
-
 }  // namespace
 
 void add_handover_command(CLI::App& app) {
@@ -126,9 +111,7 @@ void add_reset_feed_command(CLI::App& app) {
       "reset-feed", "Make every host forget its prices and feed position, after a feed conflict or a wrong session");
   add_host_arguments(command, options->host);
   add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the publisher");
-  command.add_flag("--clock", options->is_clock_reset,
-                   "Forget only the feed's best delay, after its source's clock went back. The feed must not be late");
-  command.callback([options] { options->is_clock_reset ? run_clock_reset(*options) : run_feed_reset(*options); });
+  command.callback([options] { run_feed_reset(*options); });
 }
 
 }  // namespace furlong

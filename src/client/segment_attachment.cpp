@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <tuple>
 
+#include "segment/stream_diagnosis.hpp"
+
 namespace furlong {
 namespace {
 
@@ -31,9 +33,8 @@ bool SegmentAttachment::attach() {
   if (!view) return false;
   view_ = view;
   checked_cursor_ = 0;
-  attach_time_ms_ = provider_->get_wall_time_ms();
-  min_start_ms_ = UINT64_MAX;
-  read_start_time();
+  first_generation_ = UINT64_MAX;
+  read_first_generation();
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -66,7 +67,7 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
   if (view_ && reader_state != nullptr) read_last_state();  // Also while live, since the header can become unreadable.
-  if (reader_state == nullptr) read_start_time();
+  if (reader_state == nullptr) read_first_generation();
   if (is_live && !is_idle) return false;
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
@@ -79,7 +80,10 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
     error_ = error.what();
   }
   if (!is_changed) return false;
-  if (reader_state != nullptr) record_unread_state(*reader_state);
+  if (reader_state != nullptr) {
+    record_unread_state(*reader_state);
+    replacement_ns_ = now_ns;
+  }
   last_state_ = {};
   return true;
 }
@@ -91,9 +95,9 @@ void SegmentAttachment::read_last_state() noexcept {
   record_state(state);
 }
 
-void SegmentAttachment::read_start_time() noexcept {
+void SegmentAttachment::read_first_generation() noexcept {
   const StreamState state = view_ ? view_->read_last_state() : StreamState{};
-  if (state.epoch != Epoch{}) min_start_ms_ = std::min(min_start_ms_, state.times.start_ms);
+  if (state.epoch != Epoch{}) first_generation_ = std::min(first_generation_, state.feed_generation);
 }
 
 // If damage has hidden the state of the reader's last updates, this records an upper bound of it: each update completes
@@ -109,41 +113,39 @@ void SegmentAttachment::record_unread_state(const StreamState& reader_state) noe
   record_state(state);
 }
 
-bool SegmentAttachment::is_known_reset(std::uint64_t reset_ms) const noexcept {
-  return std::ranges::count(known_resets_ms_, reset_ms) != 0;
+// Once every segment is lost, a reset can be numbered below the last one. It then counts if the reader saw it happen.
+bool SegmentAttachment::is_new_generation(const StreamState& state) const noexcept {
+  const std::uint64_t generation = state.feed_generation;
+  return std::ranges::count(followed_generations_, generation) == 0 &&
+         generation > std::min(std::ranges::max(followed_generations_), first_generation_);
 }
 
-bool SegmentAttachment::can_reset_repeat() const noexcept {
-  return version_.times.is_voided_by({std::ranges::max(known_resets_ms_)});
-}
-
+// The writer orders the states of one segment. This orders them across a replacement, after which the generation can
+// be lower.
 bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
-  StateVersion version = state.get_version();
-  // A reset that it has followed voids no later state, whatever their times.
-  if (is_known_reset(version.times.reset_ms)) version.times.reset_ms = 0;
-  // A reset since the attachment also voids a state that a wall clock in the future has dated. The reader's own wall
-  // clock can be behind, so the reset must also have voided a state that it saw in this segment.
-  const bool is_reset = version.times.reset_ms > std::max(attach_time_ms_, min_start_ms_);
-  return state.epoch != Epoch{} && (is_reset || version.may_replace(version_));
+  if (state.epoch == Epoch{}) return false;
+  if (is_new_generation(state)) return true;
+  const FeedPosition position = state.get_feed_position();
+  return !is_earlier(position, version_.position) &&
+         (!needs_later_origin(position.session_id, version_.position) || get_age_ns(state, replacement_ns_) < 0);
 }
 
 void SegmentAttachment::record_state(const StreamState& state) noexcept {
   if (!may_follow(state)) return;
   if (!is_in_known_session(state) || !state.feed_mark.is_conflict())
     feed_mark_ = state.feed_mark;  // A conflict has no time.
+  if (is_new_generation(state)) {
+    std::shift_right(followed_generations_.begin(), followed_generations_.end(), 1);
+    followed_generations_.front() = first_generation_ = state.feed_generation;
+  }
   version_ = state.get_version();
-  if (is_known_reset(version_.times.reset_ms)) return;
-  std::shift_right(known_resets_ms_.begin(), known_resets_ms_.end(), 1);
-  known_resets_ms_.front() = version_.times.reset_ms;
 }
 
 bool SegmentAttachment::is_behind_earlier_segments() const noexcept {
   const std::optional<StreamState> state = view_ ? std::optional(view_->read_last_state()) : std::nullopt;
   if (!state || !may_follow(*state)) return true;
   return is_in_known_session(*state) &&
-         state->feed_mark.is_of_earlier_run(
-             state->get_feed_position().next_sequence, feed_mark_,
-             std::max(kDefaultMaxFeedDelayNs, state->feed_mark.max_delay_ms * kMillisecondNs));
+         state->feed_mark.is_of_earlier_run(state->get_feed_position().next_sequence, feed_mark_);
 }
 
 void SegmentAttachment::reject_segment(const std::exception& error) noexcept {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -44,19 +45,21 @@ class SegmentAttachment {
   [[nodiscard]] std::string describe_problem() const;
   // True until the segment has reached the feed position of those that it replaced.
   [[nodiscard]] bool is_behind_earlier_segments() const noexcept;
-  // True if a reset that the reader has followed is dated after its present state, so its host may follow it again.
-  [[nodiscard]] bool can_reset_repeat() const noexcept;
+  // True if its host has lost a generation that the reader has followed, and may therefore enter that again.
+  [[nodiscard]] bool can_reset_repeat() const noexcept {
+    return version_.generation < std::ranges::max(followed_generations_);
+  }
 
  private:
   void publish_counters();
-  [[nodiscard]] bool is_known_reset(std::uint64_t reset_ms) const noexcept;
+  [[nodiscard]] bool is_new_generation(const StreamState& state) const noexcept;
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
   void read_last_state() noexcept;
-  void read_start_time() noexcept;
+  void read_first_generation() noexcept;
   void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
-    return state.is_in_session(version_.position.session_id, version_.times);
+    return state.feed_session_id == version_.position.session_id && !is_new_generation(state);
   }
 
   std::string directory_;
@@ -66,13 +69,13 @@ class SegmentAttachment {
   std::unique_ptr<SegmentProvider> provider_;
   bool is_real_time_;
   std::optional<SegmentView> view_;
-  std::uint64_t attach_time_ms_ = 0;         // On the wall clock.
-  std::uint64_t min_start_ms_ = UINT64_MAX;  // Of the current segment's states, before the reader's first snapshot.
+  std::int64_t replacement_ns_ = kNoTimeNs;               // When it last stopped reading a segment.
+  std::uint64_t first_generation_ = UINT64_MAX;           // The first that it saw in the current segment.
+  std::array<std::uint64_t, 16> followed_generations_{};  // Newest first.
   std::uint64_t checked_cursor_ = 0;
   StreamState last_state_;  // The newest that read_last_state found in the current segment.
   StateVersion version_;    // The latest of any segment that the reader used, as of the last check.
   FeedMark feed_mark_;      // Of version_.
-  std::array<std::uint64_t, 16> known_resets_ms_{};  // Of version_ and its predecessors, newest first.
   std::int64_t next_check_ns_ = kNoTimeNs;
   mutable std::int64_t next_writer_check_ns_ = kNoTimeNs;
   mutable bool has_writer_exited_ = false;

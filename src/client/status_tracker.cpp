@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "segment/feed_order.hpp"
 #include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
@@ -10,7 +9,7 @@ namespace {
 
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
-// For 100 ms after a reset, a publisher treats its feed as late, because a message may predate the reset.
+// After a reset, the publishers need this long for a message, an election and the first refreshes.
 constexpr std::int64_t kResetDurationNs = 120 * kMillisecondNs;
 // A diagnosis can stall the writer, so most polls keep the last one.
 constexpr std::int64_t kMinDiagnosisIntervalNs = 100 * kMicrosecondNs;
@@ -57,7 +56,7 @@ void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   } else if (status == Status::kBlind) {
     counters[Counter::kBlindTransitions].add();
   } else {
-    known_times_ = reader_.get_state().times;
+    known_generation_ = reader_.get_state().feed_generation;
     account_until(now_ns);
     end_period();
   }
@@ -96,7 +95,7 @@ StaleReason StatusTracker::get_reason(std::int64_t now_ns) const noexcept {
 void StatusTracker::begin_period(std::int64_t start_ns) noexcept {
   period_.begin(start_ns);
   period_epoch_ = batch_.epoch;
-  period_times_ = reader_.get_state().times;
+  period_generation_ = reader_.get_state().feed_generation;
   accounted_until_ns_ = last_record_ns_ = start_ns;
   reason_ = StaleReason::kNone;
 }
@@ -115,8 +114,8 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
     begin_period(now_ns);
   }
   const StreamState& state = reader_.get_state();
-  if (known_times_ && known_times_->is_voided_by(state.times)) {
-    known_times_ = state.times;
+  if (known_generation_ && *known_generation_ < state.feed_generation) {
+    known_generation_ = state.feed_generation;
     reset_ns_ = now_ns;
   }
   const std::int64_t interval_ns = std::clamp(batch_.max_age_ns / 4, kMinDiagnosisIntervalNs, kMaxDiagnosisIntervalNs);
@@ -134,8 +133,8 @@ void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
 
 void StatusTracker::account_until(std::int64_t now_ns) noexcept {
   if (const Epoch epoch = std::exchange(period_epoch_, batch_.epoch); epoch != batch_.epoch && epoch != Epoch{}) {
-    const StateTimes& times = reader_.get_state().times;
-    period_.record_epoch_change(std::exchange(period_times_, times).is_voided_by(times));
+    const std::uint64_t generation = reader_.get_state().feed_generation;
+    period_.record_epoch_change(std::exchange(period_generation_, generation) < generation);
   }
   const std::int64_t duration_ns = now_ns - std::exchange(accounted_until_ns_, now_ns);
   Counters& counters = segment_.get_counters();

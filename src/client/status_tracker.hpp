@@ -64,13 +64,13 @@ class StatusTracker {
   bool is_hysteresis_skipped_ = false;
   std::int64_t last_deadline_ns_ = kNoTimeNs;  // At the start of the last live poll.
   std::int64_t stale_since_ns_ = kNoTimeNs;
-  std::optional<StateTimes> known_times_;  // As of the last change to live, or the last reset.
-  std::int64_t reset_ns_ = kNoTimeNs;      // When a poll found the last reset of the feed.
+  std::optional<std::uint64_t> known_generation_;  // As of the last change to live, or the last reset.
+  std::int64_t reset_ns_ = kNoTimeNs;              // When a poll found the last reset of the feed.
 
   // While not live:
   StalePeriod period_;
   Epoch period_epoch_;
-  StateTimes period_times_;  // Of period_epoch_.
+  std::uint64_t period_generation_ = 0;  // Of period_epoch_.
   std::int64_t accounted_until_ns_ = kNoTimeNs;
   StaleReason reason_ = StaleReason::kNone;  // The last diagnosis.
   std::int64_t diagnosis_ns_ = kNoTimeNs;

@@ -74,6 +74,25 @@ void read_failover(ConfigTable table, ClusterConfig& cluster) {
   table.reject_unknown_keys();
 }
 
+void read_feed_clock(ConfigTable& table, ClusterConfig& cluster) {
+  for (const char* const key : {"max_delay", "clock_tolerance"}) {
+    if (!table.has_key(key)) continue;
+    table.reject_value(key,
+                       "was removed, because a feed's whole delay now counts toward max_age; delete this line, and "
+                       "see feed.path_delay and feed.max_clock_error in docs/configuration.md");
+  }
+  bool is_from_arrival = false;
+  table.read_choice("age_from", is_from_arrival, {{"feed_time", false}, {"arrival", true}});
+  table.read_duration("max_clock_error", cluster.max_clock_error_ns, {0, cluster.max_age_ns - 1});
+  table.read_duration("path_delay", cluster.path_delay_ns, {0, 60 * kSecondNs});
+  if (table.has_key("max_clock_error")) cluster.feed_clock = FeedClock::kDeclared;
+  if (!is_from_arrival) return;
+  cluster.feed_clock = FeedClock::kArrival;
+  for (const char* const key : {"max_clock_error", "path_delay"}) {
+    if (table.has_key(key)) table.reject_value(key, R"(has no effect with age_from = "arrival"; delete one of them)");
+  }
+}
+
 MetricsConfig read_metrics(ConfigTable table, const ClusterConfig& cluster) {
   MetricsConfig metrics{.base_port = cluster.base_port};
   std::string address;
@@ -133,10 +152,8 @@ Config parse_config(std::string_view text, const std::string& path) {
   read_recovery(root.get_table("recovery"), cluster);
   read_failover(root.get_table("failover"), cluster);
   ConfigTable feed_table = root.get_table("feed");
-  feed_table.read_duration("max_delay", cluster.max_feed_delay_ns, {0, 60 * kSecondNs});
-  feed_table.read_duration("clock_tolerance", cluster.feed_clock_tolerance_ns, {0, 3600 * kSecondNs});
-  // A linked handler's file may have these two keys alone.
-  const std::size_t shared_key_count = feed_table.has_key("max_delay") + feed_table.has_key("clock_tolerance");
+  read_feed_clock(feed_table, cluster);
+  const std::size_t shared_key_count = feed_table.count_read_keys();  // A linked handler's file has only these.
   config.has_feed_table =
       root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
@@ -152,6 +169,11 @@ Config parse_config(std::string_view text, const std::string& path) {
   read_hosts(host_tables, cluster);
   if (std::ranges::none_of(cluster.hosts, &HostConfig::is_publisher)) {
     root.reject_value("hosts", R"(at least one [[hosts]] table needs roles = ["publisher"])");
+  }
+  if (config.has_feed_table && config.feed.source != FeedSourceKind::kUdp && has_standby_host(cluster)) {
+    root.reject_value("hosts",
+                      R"(a file or the generator can have only one publisher, because two would play it at different )"
+                      R"(times; for a standby, set feed.source = "udp" and send it with `furlong feed`)");
   }
   validate_mirror(network_table, config.cluster);
   return config;

@@ -18,21 +18,30 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kInvalidStatus:
       return "status must be a TradingStatus value";
     case PublishResult::kInvalidSequence:
-      return "a sequence must be at least 1 and below 2^62, and a sequenced feed must number every message";
+      return "a sequence must be at least 1, or 2 for a snapshot, and below 2^62, and a sequenced feed must number "
+             "every message";
     case PublishResult::kInvalidArrivalTime:
       return "arrival_time_ns must be a past time on furlong::get_time_ns()";
     case PublishResult::kSupersededSession:
       return "a session with a later session_start_ns has begun; stop this source, or run `furlong reset-feed` if that "
              "session was a mistake";
     case PublishResult::kOutOfSequence:
-      return "a heartbeat or a restatement must have the feed's session_start_ns and next sequence";
+      return "a heartbeat must have the feed's session_start_ns and next sequence, and a snapshot no lower one";
     case PublishResult::kInvalidSessionStart:
       return "session_start_ns must be a past wall-clock time in nanoseconds since 1970";
     case PublishResult::kInvalidFeedTime:
-      return "feed_time_ns must be a time in nanoseconds since 1970, and not before session_start_ns";
+      return "feed_time_ns must be a time in nanoseconds since 1970, and not before session_start_ns; only a feed "
+             "without sequences and with feed.age_from = \"arrival\" may omit it";
     case PublishResult::kFeedConflict:
       return "feed_time_ns must not decrease with the sequence, so the source has probably restarted under the same "
              "session_start_ns; restart it with a later one, or run `furlong reset-feed`";
+    case PublishResult::kSnapshotNotNeeded:
+      return "a snapshot replaces only a table that has a feed gap; to skip missing messages, call publish_feed_gap "
+             "first";
+    case PublishResult::kUnorderedFeed:
+      return "a feed without sequences can have a standby only if each call has a feed_time_ns and the cluster file "
+             "has "
+             "feed.max_clock_error; otherwise remove the second publisher, or send the feed with FeedSender";
   }
   return "invalid result";
 }

@@ -10,7 +10,6 @@
 #include "feed/files/read_ahead_trace.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
-#include "feed/hashing_trace.hpp"
 #include "feed/live/udp_source.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "os/logger.hpp"
@@ -20,13 +19,11 @@ namespace {
 
 constexpr std::size_t kReadAheadBlockCount = 384;      // 1.5M updates, or 72 MiB.
 constexpr std::size_t kMaxLookaheadCount = 1U << 21U;  // 96 MiB.
-constexpr std::size_t kPipeHashCount = 1U << 20U;      // Fewer than are read ahead.
 
 struct MeasuredTrace {
   std::unique_ptr<Trace> trace;
   std::int64_t duration_ns = 0;
   std::uint32_t instrument_count = 0;
-  std::uint64_t input_hash = 0;
   bool may_be_stale = false;
 };
 
@@ -42,7 +39,6 @@ MeasuredTrace measure_files(const FeedConfig& config, std::span<const InputFile>
   if (pipe == files.end() && (use != TraceUse::kConversion || config.replay_duration_ns != 0)) {
     visit_trace(*open_files(files, options), [&](std::int64_t time_ns, const Update& update) {
       result.duration_ns = time_ns;
-      add_to_hash(result.input_hash, time_ns, update);
       result.may_be_stale |= update.kind == kStaleMarker;
       if (update.instrument_id < options.max_instruments)
         result.instrument_count = std::max(result.instrument_count, update.instrument_id + 1);
@@ -59,14 +55,7 @@ MeasuredTrace make_generator(GeneratorConfig config, std::uint32_t max_instrumen
                                             config.instrument_count, max_instruments));
   }
   config.max_listing_count = std::min(config.max_listing_count, max_instruments - config.instrument_count);
-  MeasuredTrace result{std::make_unique<Generator>(config), config.duration_ns,
-                       config.instrument_count + config.max_listing_count};
-  add_to_hash(result.input_hash, config.seed, config.instrument_count, config.duration_ns, config.update_count,
-              config.rate, config.burst_rate, config.burst_period_ns, config.burst_duration_ns, config.burstiness,
-              config.updates_per_instant, config.zipf_exponent, config.hot_set_period_ns, config.dormant_fraction,
-              config.trade_fraction, config.halts_per_second, config.halt_duration_ns, config.listings_per_second,
-              config.max_listing_count);
-  return result;
+  return {std::make_unique<Generator>(config), config.duration_ns, config.instrument_count + config.max_listing_count};
 }
 
 std::int64_t get_refresh_cycle_ns(const FeedConfig& config) {
@@ -84,7 +73,6 @@ MeasuredTrace apply_speed(MeasuredTrace input, const FeedConfig& config) {
 
 MeasuredTrace add_refresh_cycle(MeasuredTrace input, const FeedConfig& config, TraceUse use) {
   if (get_refresh_cycle_ns(config) == 0) return input;
-  add_to_hash(input.input_hash, get_refresh_cycle_ns(config), config.speed, config.replay_duration_ns);
   input.trace = std::make_unique<RefreshingTrace>(std::move(input.trace), get_refresh_cycle_ns(config),
                                                   input.instrument_count, use == TraceUse::kEndlessReplay);
   return input;
@@ -102,13 +90,8 @@ MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFil
   if (is_replay) {
     if (input.may_be_stale)
       input.trace = std::make_unique<ExpiringTrace>(std::move(input.trace), max_age_ns, kMaxLookaheadCount);
-    // A pipe cannot be read twice, so its start identifies it.
-    const bool has_pipe = !std::ranges::all_of(files, &InputFile::can_reopen);
-    auto hashing_trace = std::make_unique<HashingTrace>(std::move(input.trace), has_pipe ? kPipeHashCount : 0);
-    const HashingTrace& pipe_start = *hashing_trace;
-    auto trace = std::make_unique<ReadAheadTrace>(std::move(hashing_trace), kReadAheadBlockCount);
+    auto trace = std::make_unique<ReadAheadTrace>(std::move(input.trace), kReadAheadBlockCount);
     trace->wait_until_full();
-    if (has_pipe) input.input_hash = pipe_start.get_hash();
     input.trace = std::move(trace);
   }
   return add_refresh_cycle(std::move(input), config, use);
@@ -141,9 +124,7 @@ std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_in
 std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::uint32_t max_instruments,
                                                std::int64_t max_age_ns) {
   MeasuredTrace input = open_input(config, max_instruments, TraceUse::kReplay, max_age_ns);
-  return std::make_unique<PacedSource>(
-      std::move(input.trace),
-      PacingOptions{.start_time_ns = config.start_time_ns, .input_hash = static_cast<std::uint32_t>(input.input_hash)});
+  return std::make_unique<PacedSource>(std::move(input.trace), PacingOptions{.start_time_ns = config.start_time_ns});
 }
 
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,

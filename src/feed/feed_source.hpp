@@ -5,7 +5,7 @@
 
 #include "furlong/clock.hpp"
 #include "furlong/feed_message.hpp"
-#include "protocol/publisher/feed_delay.hpp"
+#include "protocol/sequencer/source_clock.hpp"
 
 namespace furlong {
 
@@ -26,17 +26,14 @@ class FeedSource {
   // value read before the call. Never blocks or allocates.
   [[nodiscard]] virtual const FeedBatch* poll(std::int64_t now_ns) = 0;
 
-  // For a file or the generator: moves the schedule ahead, so that every update before next_sequence is due at once.
-  virtual void fast_forward(std::uint64_t /*next_sequence*/) noexcept {}
-
   // True if a poll that returned null left input unread. The caller must then poll again instead of sleeping.
   [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
 
   // Another thread than the polling one calls it about ten times a second.
   virtual void maintain_input() {}
 
-  // The same thread calls it as often. Returns the reply to an earlier call's probe of the sender's clock, if any.
-  [[nodiscard]] virtual std::optional<SourceClockSample> probe_clock() noexcept { return std::nullopt; }
+  // A new reply to a probe of the sender's clock, if there is one. It is cheap enough to precede every poll.
+  [[nodiscard]] virtual std::optional<SourceClockSample> take_clock_sample() noexcept { return std::nullopt; }
 
   // For an operator's reset of the feed: no sequence counts as yielded any more.
   virtual void forget_positions() noexcept {}

@@ -13,7 +13,7 @@ PacedSource::PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& opti
       start_time_ns_(options.start_time_ns),
       is_started_(options.start_time_ns != 0),
       block_(2 * max_message_size_ + kReadSize),
-      message_{.session_start_ns = make_replay_session(std::random_device()(), options.input_hash)} {
+      message_{.session_start_ns = make_replay_session(std::random_device()())} {
   read_more();
 }
 
@@ -30,8 +30,6 @@ const FeedBatch* PacedSource::poll(std::int64_t now_ns) {
       end_ -= begin_;
       begin_ = 0;
     }
-    if (next_sequence_ < fast_forward_sequence_) [[unlikely]]
-      advance_schedule(now_ns);
     const std::int64_t elapsed_ns = now_ns - start_time_ns_;
     const std::size_t due_end = find_due_end(elapsed_ns);
     if (due_end != begin_) return yield_message(start_time_ns_ + block_.times_ns[begin_], due_end - begin_);
@@ -56,15 +54,6 @@ bool PacedSource::read_more() {
   end_ += count;
   is_trace_finished_ = count == 0;
   return count != 0;
-}
-
-// Makes the entries that are read due, as far as fast_forward_sequence_ or a feed gap, which takes several sequences.
-void PacedSource::advance_schedule(std::int64_t now_ns) {
-  if (begin_ == end_ && !read_more()) return;
-  const auto entries =
-      std::span(block_.updates).subspan(begin_, std::min(end_ - begin_, fast_forward_sequence_ - next_sequence_));
-  const auto last = std::ranges::find(entries.begin(), entries.end() - 1, UpdateKind::kFeedGap, &Update::kind);
-  start_time_ns_ = std::min(start_time_ns_, now_ns - block_.times_ns[begin_ + (last - entries.begin())]);
 }
 
 // The end of the due updates, or the index of a feed gap or a marker among them.

@@ -13,7 +13,6 @@ struct PacingOptions {
   double speed = 1;
   std::int64_t start_time_ns = 0;  // 0: the time of start(). Otherwise start() is not needed.
   std::size_t max_message_size = 256;
-  std::uint32_t input_hash = 0;  // Equal for traces with equal updates.
 };
 
 // Plays a trace open-loop: an update is due at start time + scheduled time / speed, however late the caller is. A
@@ -25,7 +24,6 @@ class PacedSource final : public FeedSource {
   PacedSource(std::unique_ptr<Trace> trace, const PacingOptions& options);
 
   void start(std::int64_t now_ns) noexcept override;
-  void fast_forward(std::uint64_t next_sequence) noexcept override { fast_forward_sequence_ = next_sequence; }
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) override;
   [[nodiscard]] bool is_finished() const noexcept override { return is_trace_finished_ && begin_ == end_; }
 
@@ -41,7 +39,6 @@ class PacedSource final : public FeedSource {
   static constexpr std::int64_t kNoLimitNs = std::numeric_limits<std::int64_t>::max();
 
   bool read_more();
-  void advance_schedule(std::int64_t now_ns);
   [[nodiscard]] std::size_t find_due_end(std::int64_t elapsed_ns);
   [[nodiscard]] const FeedBatch* yield_message(std::int64_t arrival_time_ns, std::size_t count) noexcept;
 
@@ -54,7 +51,6 @@ class PacedSource final : public FeedSource {
   std::size_t begin_ = 0;
   std::size_t end_ = 0;
   std::uint64_t next_sequence_ = 1;
-  std::uint64_t fast_forward_sequence_ = 0;
   std::int64_t next_heartbeat_ns_ = 0;
   std::int64_t max_arrival_ns_ = kNoLimitNs;
   bool is_live_ = true;

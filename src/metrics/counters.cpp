@@ -106,11 +106,11 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kRedundantCopies, "redundant_copies", "Earlier sends that each live send repeats against loss", kGauge,
      kPublisher},
     {kFeedConflict, "feed_conflict", "1 while the feed's session has contradicted itself", kGauge, kPublisher},
-    {kFeedExcessDelayNs, "feed_excess_delay_ns", "Age that the feed's delay adds to its last message", kGauge,
-     kPublisher},
+    {kFeedExcessDelayNs, "feed_excess_delay_ns", "Age of the feed's last message at its arrival if that was late, or 0",
+     kGauge, kPublisher},
     {kStandbyReadiness, "standby_readiness", "Why a takeover would not continue the stream, or 0", kGauge, kPublisher},
     {kFeedClockDisagreements, "feed_clock_disagreements",
-     "Feed sessions whose clock was accepted beyond feed.clock_tolerance", kTotal, kPublisher},
+     "Feed times that were ahead of the bound of the source's clock", kTotal, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

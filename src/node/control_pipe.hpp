@@ -9,7 +9,6 @@ namespace furlong {
 
 inline constexpr std::uint8_t kHandoverRequest = 1;
 inline constexpr std::uint8_t kFeedResetRequest = 2;
-inline constexpr std::uint8_t kClockResetRequest = 4;
 
 // The named pipe <directory>/furlong-<stream>.control, through which an operator's command reaches the publisher.
 // Unlike a signal, it cannot reach another program, such as a process with a reused id.

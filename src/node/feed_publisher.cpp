@@ -29,14 +29,8 @@ void FeedPublisher::poll_feed() {
     reset_count_ = reset_count;
     source_->forget_positions();
   }
-  if (!is_feed_shared_) source_->fast_forward(node_->get_resume_sequence());
-  if (has_clock_sample_) [[unlikely]] {
-    static_cast<void>(node_->admit_call(now_ns, 0, [&](FeedAdmission& admission, std::int64_t /*call_time_ns*/) {
-      admission.add_clock_sample(clock_sample_);
-      return PublishResult::kAccepted;
-    }));
-    has_clock_sample_ = false;
-  }
+  if (const std::optional<SourceClockSample> sample = source_->take_clock_sample()) [[unlikely]]
+    node_->add_clock_sample(*sample);
   const FeedBatch* const polled = source_->poll(now_ns);
   if (polled != nullptr) node_->admit_batch(*polled, now_ns);
   if (polled != nullptr || source_->has_backlog()) {
@@ -65,10 +59,10 @@ void FeedPublisher::maintain_feed() {
     get_logger()->error("a feed message was not published as it is: {}", describe_result(rejection));
   }
   source_->maintain_input();
-  if (const std::optional<SourceClockSample> sample = source_->probe_clock(); sample && !has_clock_sample_) {
-    clock_sample_ = *sample;
-    has_clock_sample_ = true;
-  }
+  const auto readiness =
+      static_cast<StandbyReadiness>(node_->get_host().get_context().counters[Counter::kStandbyReadiness].get());
+  if (readiness == StandbyReadiness::kReplayInterrupted && !std::exchange(is_interruption_logged_, true))
+    get_logger()->error("nothing is published: {}", describe_readiness(readiness));
 }
 
 }  // namespace furlong

@@ -37,9 +37,8 @@ class FeedPublisher {
   std::unique_ptr<PublisherNode> node_;
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
   Idler idler_;
-  SourceClockSample clock_sample_;
-  std::atomic<bool> has_clock_sample_ = false;  // While it is true, only the polling thread uses clock_sample_.
   bool is_source_started_ = false;
+  bool is_interruption_logged_ = false;
   PublishResult logged_rejection_ = PublishResult::kAccepted;
 };
 

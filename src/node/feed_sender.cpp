@@ -16,13 +16,12 @@
 #include "feed/refresh_cycle.hpp"
 #include "feed/wall_clock.hpp"
 #include "os/logger.hpp"
-#include "protocol/publisher/feed_admission.hpp"
-#include "segment/invalid_update.hpp"
+#include "protocol/sequencer/update_check.hpp"
 
 namespace furlong {
 namespace {
 
-constexpr std::int64_t kProbeCheckIntervalNs = kMillisecondNs;  // The wait of a probe is an error of its bound.
+constexpr std::int64_t kProbeCheckIntervalNs = 50 * kMicrosecondNs;  // The shortest wait of a probe adds to every age.
 constexpr std::int64_t kMaxSessionStartAgeNs = kMillisecondNs;
 
 // An empty address_text selects the first sender address that this machine has.

@@ -49,11 +49,10 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kFeedDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid upstream datagrams"},
     {kUpdatesRejected, kWarning, kErrorIntervalNs,
      "the feed has invalid updates; check max_instruments, user_kind_count and the results of the publishing calls"},
-    {kFeedExcessDelayNs, kWarning, kErrorIntervalNs, "the delay of the feed beyond feed.max_delay changed"},
+    {kFeedExcessDelayNs, kWarning, kErrorIntervalNs, "the delay of a late feed changed"},
     {kFeedClockDisagreements, kWarning, kErrorIntervalNs,
-     "the feed's clock and this host's wall clock differ by more than feed.clock_tolerance, which can hide a delay "
-     "that "
-     "the feed has had since its session began; check both clocks"},
+     "a feed time was in the future, so that message is not fresh; check both clocks, feed.max_clock_error and "
+     "feed.path_delay"},
     {kFeedResets, kWarning, kErrorIntervalNs, "an operator reset the feed"},
     {kFeedMessagesIgnored, kWarning, kErrorIntervalNs,
      "ignored feed messages of a superseded session or out of sequence; check for a second sender"},

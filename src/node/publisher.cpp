@@ -6,8 +6,21 @@
 
 #include "config/config.hpp"
 #include "node/publisher_node.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
+namespace {
+
+const ClusterConfig& require_feed_clock(const ClusterConfig& config) {
+  if (config.feed_clock != FeedClock::kProbed) return config;
+  throw ConfigError(
+      config.path +
+      R"(: a linked feed handler cannot probe its source's clock, so the [feed] table needs either max_clock_error, )"
+      R"(the most by which that clock can be ahead of this host's, or age_from = "arrival", which hides upstream delays; )"
+      "see docs/publishing.md");
+}
+
+}  // namespace
 
 class Publisher::Implementation : public PublisherNode {
  public:
@@ -32,24 +45,25 @@ class Publisher::Implementation : public PublisherNode {
                       [&](FeedAdmission& admission, std::int64_t now_ns) { return (admission.*Admit)(call, now_ns); });
   }
 
-  // Refused updates take their sequences too, which makes them a feed gap.
-  PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+  PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns,
+                                    std::int64_t feed_time_ns) noexcept {
     if (is_sequenced_) [[unlikely]] {
       if (!updates.empty()) publish_feed_gap();
       poll();
       return PublishResult::kInvalidSequence;
     }
-    const std::uint64_t first_sequence = std::exchange(next_sequence_, next_sequence_ + updates.size());
-    return publish_batch({private_session_, first_sequence, kNoFeedTime, arrival_time_ns, updates});
+    const PublishResult result =
+        publish_batch({private_session_, next_sequence_, feed_time_ns, arrival_time_ns, updates});
+    if (result < PublishResult::kInvalidSequence)
+      next_sequence_ += updates.size();  // After the others, nothing was published.
+    // These follow from the cluster file, so they refuse every call.
+    const bool is_misconfigured = result == PublishResult::kUnorderedFeed || result == PublishResult::kInvalidFeedTime;
+    if (is_misconfigured && !std::exchange(is_refusal_logged_, true)) [[unlikely]]
+      get_logger()->error("nothing is published: {}", describe_result(result));
+    return result;
   }
 
   void publish_feed_gap() noexcept {
-    // Before the first update the feed may still prove to be sequenced, and a private session would outrank it.
-    if (!is_sequenced_ && next_sequence_ != 1) {
-      constexpr std::int64_t kEarliestTimeNs = -kMaxTimeNs / 2;  // A later one would vouch for the handler's backlog.
-      static_cast<void>(publish_batch({private_session_, ++next_sequence_, kNoFeedTime, kEarliestTimeNs}));
-      return;
-    }
     static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
       admission.report_loss(now_ns);
       return PublishResult::kAccepted;
@@ -63,17 +77,19 @@ class Publisher::Implementation : public PublisherNode {
   std::int64_t private_session_ = make_private_session(generate_random_seed());
   std::uint64_t next_sequence_ = 1;
   bool is_sequenced_ = false;
+  bool is_refusal_logged_ = false;
 };
 
 Publisher::Publisher(const PublisherOptions& options) {
   const ClusterConfig config = load_config(options.config_path).cluster;
-  implementation_ = std::make_unique<Implementation>(config, find_publisher_host(config, options.host),
-                                                     PublisherNode::Options{options.notifies_supervisor});
+  implementation_ =
+      std::make_unique<Implementation>(require_feed_clock(config), find_publisher_host(config, options.host),
+                                       PublisherNode::Options{options.notifies_supervisor});
 }
 
 Publisher::Publisher(const ClusterConfig& config, const std::string& host)
-    : implementation_(
-          std::make_unique<Implementation>(config, find_publisher_host(config, host), PublisherNode::Options{})) {}
+    : implementation_(std::make_unique<Implementation>(require_feed_clock(config), find_publisher_host(config, host),
+                                                       PublisherNode::Options{})) {}
 
 Publisher::Publisher(Publisher&&) noexcept = default;
 
@@ -102,17 +118,20 @@ PublishResult Publisher::publish_heartbeat(const FeedHeartbeat& heartbeat) noexc
   return implementation_->publish_sequenced<&FeedAdmission::admit_heartbeat>(heartbeat, heartbeat.arrival_time_ns, 0);
 }
 
-PublishResult Publisher::publish_restatement(const FeedRestatement& restatement) noexcept {
-  return implementation_->publish_sequenced<&FeedAdmission::admit_restatement>(restatement, get_time_ns(),
-                                                                               restatement.updates.size());
+PublishResult Publisher::load_snapshot(const FeedSnapshot& snapshot) noexcept {
+  return implementation_->publish_sequenced<&FeedAdmission::admit_snapshot>(snapshot, get_time_ns(),
+                                                                            snapshot.updates.size());
 }
 
-PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
-  return implementation_->publish_unsequenced(updates, arrival_time_ns);
+bool Publisher::needs_snapshot() const noexcept { return implementation_->needs_snapshot(); }
+
+PublishResult Publisher::publish(std::span<const Update> updates, std::int64_t arrival_time_ns,
+                                 std::int64_t feed_time_ns) noexcept {
+  return implementation_->publish_unsequenced(updates, arrival_time_ns, feed_time_ns);
 }
 
-void Publisher::publish_heartbeat(std::int64_t arrival_time_ns) noexcept {
-  static_cast<void>(implementation_->publish_unsequenced({}, arrival_time_ns));
+void Publisher::publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns) noexcept {
+  static_cast<void>(implementation_->publish_unsequenced({}, arrival_time_ns, feed_time_ns));
 }
 
 void Publisher::publish_feed_gap() noexcept { implementation_->publish_feed_gap(); }

@@ -15,7 +15,6 @@ constexpr std::size_t kMaxQueuedUpdateCount = 1U << 16U;
 constexpr std::size_t kMaxQueuedBatchCount = 1U << 12U;
 // Each turn at the lock moves the core's cache lines between two CPUs.
 constexpr std::int64_t kQueueAdmissionIntervalNs = 40 * kMicrosecondNs;
-constexpr std::int64_t kLossAnnouncementTimeoutNs = 500 * kMillisecondNs;
 constexpr std::uint8_t kRepairRequest = 128;  // Beside those of the control pipe.
 
 }  // namespace
@@ -28,8 +27,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
             {.get_time_ns = get_time_ns,
              .get_wall_time_ns = get_wall_time_ns,
              .is_feed_shared = options.is_feed_shared,
-             .is_replay = options.is_replay,
-             .is_new_run = !host_.has_last_writer_crashed()},
+             .is_replay = options.is_replay},
             get_time_ns()),
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_),
@@ -43,18 +41,14 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
   while (core_.is_listening(get_time_ns())) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
   }
+  if (options.is_replay && host_.has_last_writer_stopped()) core_.start_generation(get_time_ns());
   progress_.forget_passes();  // The watchdog starts at the handler's first call, after the rest of its set-up.
   is_constructed_ = true;
   start_follower();
 }
 
 PublisherNode::~PublisherNode() {
-  const auto has_unpublished_data = [&] {
-    const std::unique_lock lock = follower_.lock_core();
-    return core_.is_active() ? core_.is_holding_gap() : core_.has_unpublished_loss();
-  };
-  const std::int64_t deadline_ns = get_time_ns() + kLossAnnouncementTimeoutNs;
-  while (has_unpublished_data() && get_time_ns() < deadline_ns) {
+  while (is_active() && core_.is_holding_gap()) {
     if (!poll()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
   if (is_active() && std::uncaught_exceptions() == 0) core_.announce_stop();  // An error is no clean stop.
@@ -114,6 +108,16 @@ bool PublisherNode::poll() noexcept {
   return has_work;
 }
 
+void PublisherNode::add_clock_sample(const SourceClockSample& sample) noexcept {
+  const std::unique_lock lock = follower_.lock_core();
+  core_.get_admission().add_clock_sample(sample);
+}
+
+bool PublisherNode::needs_snapshot() noexcept {
+  const std::unique_lock lock = follower_.lock_core();
+  return core_.needs_snapshot();
+}
+
 void PublisherNode::request_handover() noexcept {
   const std::unique_lock lock = follower_.lock_core();
   core_.request_handover(get_time_ns(), true);
@@ -129,10 +133,6 @@ void PublisherNode::serve_requests() noexcept {
   const std::unique_lock lock = follower_.lock_core();
   if ((requests & kRepairRequest) != 0) monitor_.get_scrubber().repair_segment(host_.get_writer());
   if ((requests & kFeedResetRequest) != 0) core_.reset_feed(get_time_ns());
-  if ((requests & kClockResetRequest) != 0 && core_.is_active()) {  // Its marks tell the standbys.
-    core_.get_admission().forget_best_delay();
-    host_.get_context().counters[Counter::kFeedResets].add();
-  }
   if ((requests & kHandoverRequest) != 0) core_.request_handover(get_time_ns());
 }
 

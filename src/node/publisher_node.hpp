@@ -28,8 +28,7 @@ class PublisherNode {
   PublisherNode(const ClusterConfig& config, const HostConfig& host, const Options& options);
   PublisherNode(const PublisherNode&) = delete;
   PublisherNode& operator=(const PublisherNode&) = delete;
-  // A standby first repeats a stated loss until the stream has it, for at most 500 ms. An active publisher
-  // first ends the hold of a feed gap.
+  // An active publisher first ends the hold of a feed gap.
   ~PublisherNode();
 
   // Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
@@ -57,14 +56,15 @@ class PublisherNode {
   [[nodiscard]] PublishResult get_last_rejection() const noexcept {
     return last_rejection_.load(std::memory_order_relaxed);
   }
+  void add_clock_sample(const SourceClockSample& sample) noexcept;
   void request_handover() noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return !follower_.is_running() && core_.is_active(); }
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return follower_.get_readiness(); }
   [[nodiscard]] bool is_ready() const noexcept { return get_readiness() == StandbyReadiness::kReady; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return follower_.get_reset_count(); }
-  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept { return follower_.get_resume_sequence(); }
   [[nodiscard]] StreamPosition read_position() noexcept;
+  [[nodiscard]] bool needs_snapshot() noexcept;
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
   [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }
 

@@ -42,9 +42,6 @@ class StreamFollower {
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept {
     return is_running() ? reset_count_.load(std::memory_order_relaxed) : core_.get_admission().get_reset_count();
   }
-  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept {
-    return is_running() ? resume_sequence_.load(std::memory_order_relaxed) : core_.get_resume_sequence();
-  }
 
   // For the sender thread, while is_running. Never blocks. Returns whether it did any work.
   bool run_pass() noexcept {
@@ -85,14 +82,12 @@ class StreamFollower {
     has_taken_over_ = core_.is_active();
     readiness_.store(core_.get_readiness(), std::memory_order_relaxed);
     reset_count_.store(core_.get_admission().get_reset_count(), std::memory_order_relaxed);
-    resume_sequence_.store(core_.get_resume_sequence(), std::memory_order_relaxed);
   }
 
   PublisherCore& core_;
   std::atomic<bool> is_running_ = false;
   std::atomic<StandbyReadiness> readiness_ = StandbyReadiness::kNoStream;
   std::atomic<std::uint64_t> reset_count_ = 0;
-  std::atomic<std::uint64_t> resume_sequence_ = 0;
   alignas(128) TwoThreadLock lock_;                 // Apart from is_running_, which an idle follower loads in a loop.
   alignas(128) ReceiverLoop<StreamFollower> loop_;  // The feed's thread does not read from here on.
   std::int64_t next_idle_lock_ns_ = kNoTimeNs;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <exception>
 #include <memory>
 
 #include "metrics/statistics_file.hpp"
@@ -19,7 +20,9 @@ class WriterHost {
   WriterHost(const ClusterConfig& config, const HostConfig& host, Role role);
   WriterHost(const WriterHost&) = delete;
   WriterHost& operator=(const WriterHost&) = delete;
-  ~WriterHost() { writer_.stop(); }
+  ~WriterHost() {
+    if (std::uncaught_exceptions() == 0) writer_.stop();  // An error is no clean stop.
+  }
 
   [[nodiscard]] const HostContext& get_context() const noexcept { return context_; }
   [[nodiscard]] const SegmentFile& get_segment_file() const noexcept { return segment_file_; }
@@ -31,10 +34,8 @@ class WriterHost {
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
-  // False if the segment is new, or its last writer stopped cleanly.
-  [[nodiscard]] bool has_last_writer_crashed() const noexcept {
-    return last_state_.epoch != Epoch{} && (last_state_.flags & kStoppedFlag) == 0;
-  }
+  // False if the segment is new, or its last writer did not stop cleanly.
+  [[nodiscard]] bool has_last_writer_stopped() const noexcept { return (last_state_.flags & kStoppedFlag) != 0; }
   [[nodiscard]] bool has_new_hosts() const noexcept { return reloader_.get_version() != config_.host_list_version; }
   void update_hosts() {
     if (reloader_.update_hosts(config_)) [[unlikely]]

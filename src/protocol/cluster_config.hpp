@@ -24,6 +24,12 @@ enum class Port : std::uint8_t {
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
+// What bounds the clock of the feed's times.
+enum class FeedClock : std::uint8_t {
+  kProbed,    // The sender's replies to clock probes.
+  kDeclared,  // The wall clock plus max_clock_error_ns.
+  kArrival,   // Nothing: ages count from the arrival at the publisher's host.
+};
 enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
 
 struct HostConfig {
@@ -73,10 +79,10 @@ struct ClusterConfig {
   std::uint64_t total_repair_bytes_per_second = 1'000'000'000;
   std::int64_t clock_drift_ppm = 200;  // Bounds the rate difference of any two hosts' clocks. At most 900.
 
-  // Keys of [feed]. Delay beyond the best that the feed has shown, plus max_feed_delay_ns, adds to the age. Until it
-  // has shown one, the source's clock must be within feed_clock_tolerance_ns of the wall clock.
-  std::int64_t max_feed_delay_ns = kDefaultMaxFeedDelayNs;
-  std::int64_t feed_clock_tolerance_ns = 100 * kMillisecondNs;
+  // From the keys of [feed].
+  FeedClock feed_clock = FeedClock::kProbed;
+  std::int64_t max_clock_error_ns = 0;  // By how much the source's clock can be ahead of a publisher's wall clock.
+  std::int64_t path_delay_ns = 0;       // A lower bound of the time from a feed time to its arrival at any publisher.
 
   std::int64_t takeover_timeout_ns = 50 * kMillisecondNs;
   std::uint64_t retained_feed_updates = 1U << 21U;  // A power of two.

@@ -19,19 +19,18 @@ bool is_valid_feed_time(std::int64_t time_ns) noexcept {
 bool is_valid_sequence(std::uint64_t sequence) noexcept { return sequence != 0 && sequence < kMaxSequence; }
 
 bool is_valid_status(const StatusMessage& status) noexcept {
-  const auto& [continuations, times] = status.epoch_start;
+  const auto& [continuations, times, generation] = status.epoch_start;
   if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
-      !is_valid_feed_time(status.feed_mark.feed_time_ns) || !is_valid_feed_time(status.feed_mark.clock_offset_ns) ||
-      !is_valid_feed_time(status.feed_mark.reference_offset_ns) ||
+      !is_valid_feed_time(status.feed_mark.feed_time_ns) ||
+      std::max({generation, status.feed_generation, status.highest_generation}) >= kMaxSequence ||
       std::ranges::any_of(continuations,
                           [](const Continuation& entry) { return entry.first_sequence >= kMaxSequence; })) {
     return false;
   }
-  return status.highest_epoch.counter < kMaxSequence && status.highest_reset_ms < kMaxSequence &&
-         is_valid_sequence(status.next_sequence) && is_valid_time(status.origin_time_ns) &&
-         is_valid_time(status.probe_time_ns) && is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 &&
-         status.bound_age_ns < kMaxTimeNs && status.reason <= StatusReason::kStatedLoss &&
-         status.loss.count <= StatedLoss::kMaxCount;
+  return status.highest_epoch.counter < kMaxSequence && is_valid_sequence(status.next_sequence) &&
+         is_valid_time(status.origin_time_ns) && is_valid_time(status.probe_time_ns) &&
+         is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs &&
+         status.reason <= StatusReason::kQueued;
 }
 
 bool is_valid_request(const RequestMessage& request) noexcept {
@@ -101,7 +100,6 @@ bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, cons
     case MessageType::kLive:
       return is_live_source;
     case MessageType::kRepair:
-      return is_server || (source.address == witness_address_ && is_from(Port::kWriter));
     case MessageType::kSnapshotChunk:
       return is_server;
     case MessageType::kStatus:
@@ -127,7 +125,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
       return has_epoch && is_valid_chunk(datagram);
     case MessageType::kProbe:
       return datagram.size() == sizeof(ProbeMessage) &&
-             read_unaligned<ProbeMessage>(datagram).reset_ms < kMaxSequence &&
+             read_unaligned<ProbeMessage>(datagram).feed_generation < kMaxSequence &&
              read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport &&
              is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
     case MessageType::kStatus:
@@ -190,7 +188,7 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
   const auto chunk = read_unaligned<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
-      !is_valid_time(position.origin_time_ns) || position.times.reset_ms >= kMaxSequence ||
+      !is_valid_time(position.origin_time_ns) || position.feed_generation >= kMaxSequence ||
       position.feed_gap.sequence >= position.next_sequence ||
       !check_instrument_id(std::max<std::uint64_t>(position.instrument_count, 1) - 1) ||
       position.former_symbol_count > get_max_former_symbols(config_.max_instruments) ||

@@ -18,9 +18,6 @@ class MessageDecoder {
 
   [[nodiscard]] std::optional<Message> decode(std::span<const std::byte> datagram, const Endpoint& source) noexcept;
 
-  // Until the next call, it accepts repairs from the writer of that host, which this one has asked as a witness.
-  void permit_witness(std::uint32_t host_index) noexcept { witness_address_ = config_.hosts[host_index].address; }
-
   template <typename OnMessage>
   void visit_messages(const DatagramBatch& batch, const Endpoint& source, OnMessage&& on_message) noexcept {
     visit_messages(batch, source, on_message, [](std::span<const std::byte>) { return false; });
@@ -59,7 +56,6 @@ class MessageDecoder {
   const ClusterConfig& config_;
   Counters& counters_;
   std::uint64_t stream_id_;
-  std::optional<std::uint32_t> witness_address_;
   std::uint64_t host_list_version_ = 0;
   std::vector<HostAddress> addresses_;                                           // Sorted.
   UninitializedArray<TimedUpdate> updates_{kMaxUpdateCount + kCodecSlackCount};  // Of the last datagram.

@@ -4,13 +4,12 @@
 
 namespace furlong {
 
-void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence, const StateTimes& times) noexcept {
+void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequence) noexcept {
   is_directory_current_ = false;
   directory_.clear_former_symbols();
   state_ = {{.next_sequence = first_sequence,
              .feed_session_id = feed_session_id,
-             .feed_sequence_offset = 1 - first_sequence,
-             .times = times}};
+             .feed_sequence_offset = 1 - first_sequence}};
 }
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {
@@ -64,17 +63,6 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
     } else {
       apply_special(update);
     }
-  }
-}
-
-void StateTable::invalidate_derived_fields(std::uint64_t feed_sequence) noexcept {
-  const detail::FeedGapMark earlier_gap = state_.feed_gap;
-  apply_special(make_gap_update(feed_sequence, feed_sequence));
-  for (InstrumentState& entry : std::span(entries_).first(state_.instrument_count)) {
-    const unsigned derived_fields =
-        entry.status == TradingStatus::kUnspecified ? kVolumeValid | kStatusValid : kVolumeValid;
-    entry.valid_fields = static_cast<std::uint8_t>(detail::get_valid_fields(entry, earlier_gap) & ~derived_fields);
-    entry.sequence = state_.feed_gap.sequence;
   }
 }
 

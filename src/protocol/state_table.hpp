@@ -27,13 +27,13 @@ class StateTable {
   SymbolDirectory& synchronize_directory() noexcept;  // With the entries.
 
   // The start of a feed session.
-  void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1, const StateTimes& times = {}) noexcept;
+  void reset(std::uint64_t feed_session_id, std::uint64_t first_sequence = 1) noexcept;
   // False if the segment has no table or the copy raced with its writer. The content is then garbage.
   [[nodiscard]] bool copy_from(const SegmentView& view) noexcept;
   // Gives `updates` the next sequences. It does not follow their feed steps.
   void apply(std::span<const Update> updates) noexcept;
-  // Applies a feed gap, but keeps the fields that single updates have stated: all except volumes and default statuses.
-  void invalidate_derived_fields(std::uint64_t feed_sequence) noexcept;
+  // A handler's snapshot has followed the last feed gap.
+  void mark_handler_snapshot() noexcept { state_.coverage.lacks_snapshot = 0; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

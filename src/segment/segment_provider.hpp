@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <optional>
 #include <string>
 
@@ -20,8 +19,6 @@ class SegmentProvider {
   [[nodiscard]] virtual bool release_removed_segment() noexcept { return false; }
   // False if the segment and the clock advance only between a subscriber's calls, so that waiting has no effect.
   [[nodiscard]] virtual bool is_real_time() const noexcept { return true; }
-  // The present time for a comparison with StateTimes, or the maximum if there is no wall clock.
-  [[nodiscard]] virtual std::uint64_t get_wall_time_ms() const noexcept { return UINT64_MAX; }
 };
 
 class FileSegmentProvider final : public SegmentProvider {
@@ -41,10 +38,6 @@ class FileSegmentProvider final : public SegmentProvider {
     if (!file_ || file_->is_current()) return false;
     file_.reset();
     return true;
-  }
-
-  [[nodiscard]] std::uint64_t get_wall_time_ms() const noexcept override {
-    return to_epoch_time_ms(std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count());
   }
 
  private:

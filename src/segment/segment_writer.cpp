@@ -68,7 +68,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
     has_same_symbols = peek_symbol(instrument_id) == entries[instrument_id].symbol;
   table_writer_.install_entries(entries, user_values, position.feed_gap);  // The generation guards it.
   const std::uint64_t cursor = ring_writer_.get_cursor();
-  const bool is_same_session = state_.is_in_session(position.feed_session_id, position.times);
+  const bool is_same_session = state_.is_in_session(position.feed_session_id, position.feed_generation);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor, cursor, clock_bound, flags, epoch_start, cursor, 0, feed_mark};
   state_.install_partial_count = position.get_feed_position().partial_update_count;
@@ -123,8 +123,9 @@ void SegmentWriter::continue_in_epoch(const Epoch& epoch, const EpochStart& epoc
 }
 
 void SegmentWriter::append_epoch_description(const EpochStart& epoch_start) noexcept {
-  append_control(kEpochTimesRecord, {static_cast<std::uint64_t>(epoch_start.times.first_origin_time_ns),
-                                     static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), 0});
+  append_control(kEpochTimesRecord,
+                 {static_cast<std::uint64_t>(epoch_start.times.first_origin_time_ns),
+                  static_cast<std::uint64_t>(epoch_start.times.clock_shift_ns), epoch_start.feed_generation});
   Update update{.kind = kContinuationRecord};
   for (const Continuation& continuation : epoch_start.continuations) {
     const auto& [previous_epoch, first_sequence] = continuation;
@@ -143,12 +144,7 @@ void SegmentWriter::set_flags(std::uint64_t flags) noexcept {
 }
 
 void SegmentWriter::set_feed_mark(const FeedMark& mark) noexcept {
-  if (mark == state_.feed_mark) return;
-  const std::array records = mark.make_records();
-  const std::array previous_records = state_.feed_mark.make_records();
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    if (!is_identical(records[index], previous_records[index])) append_record(records[index], state_.origin_time_ns);
-  }
+  if (mark != state_.feed_mark) append_record(mark.make_record(), state_.origin_time_ns);
 }
 
 void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept {

@@ -8,7 +8,6 @@
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/update.hpp"
 #include "segment/feed_order.hpp"
-#include "segment/stated_loss.hpp"
 
 namespace furlong {
 
@@ -34,14 +33,12 @@ inline constexpr UpdateKind kInterruptRecord{131};   // What follows does not co
 // record on, so it has the new clock offset as its source time. The payload is the Epoch, then valid_until_ns.
 inline constexpr UpdateKind kEpochRecord{132};
 inline constexpr UpdateKind kContinuationRecord{133};  // The payload is continuations[flags].
-inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload starts with an EpochTimes.
-inline constexpr UpdateKind kFeedMarkRecord{135};      // The feed's position and time in a FeedMark.
-inline constexpr UpdateKind kFeedClockRecord{136};     // Its offsets.
+inline constexpr UpdateKind kEpochTimesRecord{134};    // The payload is an EpochTimes, then the feed generation.
+inline constexpr UpdateKind kFeedMarkRecord{135};      // Sets the FeedMark.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the last update of the feed's next message. A
 // message without updates has a placeholder.
-inline constexpr std::uint16_t kPartialStep = 1;           // Its message has further updates.
-inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs to no message.
+inline constexpr std::uint16_t kPartialStep = 1;  // Its message has further updates.
 
 // Compares every byte, the feed step included.
 [[nodiscard]] inline bool is_identical(const Update& left, const Update& right) noexcept {
@@ -56,14 +53,12 @@ inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs
 
 // The number of feed sequences that an update with `step` completes.
 [[nodiscard]] inline std::uint64_t get_feed_advance(std::uint16_t step) noexcept { return step == 0 ? 1 : 0; }
-[[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept { return step == kPartialStep; }
+[[nodiscard]] inline bool is_partial_step(std::uint16_t step) noexcept { return step != 0; }
 
-// Its source time is the count of `loss`.
-[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence, std::uint64_t next_sequence,
-                                            StatedLoss loss = {}) noexcept {
-  loss = loss.limit_sequence(next_sequence);
-  Update update{.kind = UpdateKind::kFeedGap, .source_time_ns = static_cast<std::int64_t>(loss.count)};
-  update.payload_words = {first_missing_sequence, next_sequence, loss.sequence};
+[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence,
+                                            std::uint64_t next_sequence) noexcept {
+  Update update{.kind = UpdateKind::kFeedGap};
+  update.payload_words = {first_missing_sequence, next_sequence, 0};
   return update;
 }
 
@@ -71,7 +66,8 @@ inline constexpr std::uint16_t kRestatementStep = 0xFFFF;  // The update belongs
 
 // True for the kinds that change nothing but one existing instrument.
 [[nodiscard]] inline bool is_plain(UpdateKind kind) noexcept {
-  return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary || is_user_kind(kind);
+  return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary || kind == UpdateKind::kLastTrade ||
+         is_user_kind(kind);
 }
 
 // True if the update is applied to the entry of its instrument_id.
@@ -130,80 +126,38 @@ struct EpochTimes {
 };
 
 // What the active publisher lately knew about its feed session. Statuses carry it to every host, so that a standby or a
-// restarted publisher judges its own feed in the same way.
+// restarted publisher can tell whether its own feed is another run under the same session start.
 struct FeedMark {
   // As next_sequence: the feed has contradicted itself. The mark then stays until the session ends.
   static constexpr std::uint64_t kConflictSequence = ~std::uint64_t{0};
-  static constexpr std::uint16_t kMaxDriftPpm = 0x3FFF;
 
   std::int64_t feed_time_ns = 0;  // Of the message before next_sequence; if there is none, of the newest heartbeat.
   std::uint64_t next_sequence = 0;
-  // An upper bound of FeedDelay's reference clock, relative to this host's clock if that ran fast by drift_ppm.
-  std::int64_t reference_offset_ns = kNoTimeNs;
-  // A lower bound of the source's clock, relative to this host's clock if that ran slow by drift_ppm.
-  std::int64_t clock_offset_ns = kNoTimeNs;
-  std::uint32_t step_count =
-      0;  // It rises by 1 or more at each step back of the source's clock, which ends the earlier offsets.
-  std::uint16_t max_delay_ms = 0;  // The publisher's feed.max_delay, rounded up.
-  std::uint16_t drift_ppm : 14 = 0;
   // 1 if the publisher has passed next_sequence without a message, so the mark stays until the feed's next one.
-  std::uint16_t is_trailing : 1 = 0;
-  std::uint16_t is_late : 1 = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
+  std::uint32_t is_trailing = 0;
+  std::uint32_t is_late = 0;  // 1 if the excess delay was over half of max_age. It outlasts the publisher.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
   // equal or higher sequence, but an earlier feed time. A mark that is only about to reach feed_sequence counts too.
-  [[nodiscard]] bool is_of_earlier_run(std::uint64_t feed_sequence, const FeedMark& current,
-                                       std::int64_t tolerance_ns) const noexcept {
+  [[nodiscard]] bool is_of_earlier_run(std::uint64_t feed_sequence, const FeedMark& current) const noexcept {
     const std::uint64_t sequence = is_trailing != 0 ? next_sequence : std::max(feed_sequence, next_sequence);
     return next_sequence != 0 && sequence >= current.next_sequence && current.feed_time_ns > 0 &&
-           feed_time_ns < current.feed_time_ns - tolerance_ns;
+           feed_time_ns < current.feed_time_ns - kFeedTimeJitterNs;
   }
-  // Takes whatever `other`, which is of the same session, knows better.
+  // `other` is of the same session.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
-    FeedMark mark = other.next_sequence < next_sequence ? *this : other;
-    // Offsets for different drifts cannot be compared, and `other` has the current setting.
-    const bool has_offset = other.clock_offset_ns != kNoTimeNs && other.step_count >= step_count;
-    mark.copy_offsets(has_offset && (other.step_count > step_count || other.drift_ppm != drift_ppm) ? other : *this);
-    if (!has_offset) return mark;
-    mark.clock_offset_ns = std::max(mark.clock_offset_ns, other.clock_offset_ns);
-    // Each hop loosens the reference, and only a later mark can show that it has risen.
-    if (other.reference_offset_ns != kNoTimeNs &&
-        (mark.reference_offset_ns == kNoTimeNs || other.next_sequence > next_sequence ||
-         (other.next_sequence == next_sequence && other.reference_offset_ns < mark.reference_offset_ns))) {
-      mark.reference_offset_ns = other.reference_offset_ns;
-    }
-    return mark;
-  }
-  void copy_offsets(const FeedMark& other) noexcept {
-    reference_offset_ns = other.reference_offset_ns;
-    clock_offset_ns = other.clock_offset_ns;
-    step_count = other.step_count;
-    drift_ppm = other.drift_ppm;
+    return other.next_sequence < next_sequence ? *this : other;
   }
 
-  // The offsets come first, so that no position is without them.
-  [[nodiscard]] std::array<Update, 2> make_records() const noexcept {
-    std::array records{Update{.kind = kFeedClockRecord, .source_time_ns = clock_offset_ns},
-                       Update{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns}};
-    records[0].payload_words = {static_cast<std::uint64_t>(reference_offset_ns), step_count, drift_ppm};
-    records[1].payload_words = {next_sequence, max_delay_ms, is_late | std::uint64_t{is_trailing} << 1U};
-    return records;
+  [[nodiscard]] Update make_record() const noexcept {
+    Update record{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns};
+    record.payload_words = {next_sequence, is_trailing, is_late};
+    return record;
   }
-  void apply_record(const Update& record) noexcept {
-    const auto [first_word, second_word, third_word] = record.payload_words;
-    if (record.kind == kFeedClockRecord) {
-      clock_offset_ns = record.source_time_ns;
-      reference_offset_ns = static_cast<std::int64_t>(first_word);
-      step_count = static_cast<std::uint32_t>(second_word);
-      drift_ppm = third_word & kMaxDriftPpm;
-    } else {
-      feed_time_ns = record.source_time_ns;
-      next_sequence = first_word;
-      max_delay_ms = static_cast<std::uint16_t>(second_word);
-      is_late = third_word & 1U;
-      is_trailing = third_word >> 1U & 1U;
-    }
+  [[nodiscard]] static FeedMark from_record(const Update& record) noexcept {
+    const auto& words = record.payload_words;
+    return {record.source_time_ns, words[0], words[1] != 0 ? 1U : 0U, words[2] != 0 ? 1U : 0U};
   }
   friend bool operator==(const FeedMark&, const FeedMark&) = default;
 };
@@ -213,18 +167,12 @@ struct EpochStart {
   // Its own, then those of the epochs before it, for a host that has missed them.
   std::array<Continuation, 4> continuations;
   EpochTimes times;
+  std::uint64_t feed_generation = 0;  // A continuation can raise it.
 
   [[nodiscard]] bool is_continuation() const noexcept { return continuations[0].previous_epoch != Epoch{}; }
   [[nodiscard]] std::uint64_t get_first_sequence() const noexcept { return continuations[0].first_sequence; }
-  // The epochs of one incarnation are one stream, so in a full list the newer of two such entries stands for both.
   void add_continuation(const Continuation& newest) noexcept {
-    std::size_t removed_index = continuations.size() - 1;
-    const bool is_full = continuations.back().previous_epoch != Epoch{};
-    for (std::size_t index = 0; is_full && index < continuations.size(); ++index) {
-      const Continuation& newer = index == 0 ? newest : continuations[index - 1];
-      if (continuations[index].previous_epoch.incarnation == newer.previous_epoch.incarnation) removed_index = index;
-    }
-    for (std::size_t index = removed_index; index != 0; --index) continuations[index] = continuations[index - 1];
+    std::shift_right(continuations.begin(), continuations.end(), 1);
     continuations[0] = newest;
   }
 };
@@ -234,37 +182,20 @@ struct StreamPosition {
   Epoch epoch;
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
+  std::uint64_t feed_generation = 0;
   std::uint64_t feed_session_id = 0;
   std::uint64_t feed_sequence_offset = 0;  // Feed sequence minus stream sequence, modulo 2^64.
   detail::FeedGapMark feed_gap;
   std::uint64_t instrument_count = 0;  // The highest id of any update, plus one.
   // Records do not advance it. It is exact in a writer, in a snapshot and in a StateTable.
   std::uint64_t former_symbol_count = 0;
-  // The feed sequence after the table's last feed gap, or 0 if it has none. Of two tables at one feed position, the one
-  // with the lower value has every message that counts in the other.
-  std::uint64_t complete_from = 0;
-  // The highest feed sequence at which a handler has stated a loss, or 0. It is at most complete_from. Such a loss has
-  // no position, so every table of the session needs a feed gap at or after it.
-  std::uint64_t loss_sequence = 0;
+  FeedCoverage coverage;
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
-  std::uint32_t partial_update_count = 0;
-  std::uint32_t loss_count = 0;  // StatedLoss::count at loss_sequence.
-  StateTimes times;
+  std::uint64_t partial_update_count = 0;
 
-  [[nodiscard]] StatedLoss get_loss() const noexcept { return {loss_sequence, loss_count}; }
-  void set_loss(StatedLoss loss) noexcept {
-    loss = loss.limit_sequence(complete_from);
-    loss_sequence = loss.sequence;
-    loss_count = static_cast<std::uint32_t>(loss.count);
-  }
-  [[nodiscard]] bool covers_loss(const StatedLoss& loss) const noexcept {
-    return loss.is_covered_by(complete_from, get_loss());
-  }
-
-  // False if the reset of `other` has ended this use of the session.
-  [[nodiscard]] bool is_in_session(std::uint64_t session_id, const StateTimes& other) const noexcept {
-    return feed_session_id == session_id && !times.is_voided_by(other);
+  [[nodiscard]] bool is_in_session(std::uint64_t session_id, std::uint64_t generation) const noexcept {
+    return feed_session_id == session_id && feed_generation == generation;
   }
   [[nodiscard]] std::uint64_t get_entry_count() const noexcept { return instrument_count + former_symbol_count; }
   [[nodiscard]] FeedPosition get_feed_position() const noexcept {
@@ -275,18 +206,15 @@ struct StreamPosition {
     feed_session_id = position.session_id;
     feed_sequence_offset = position.next_sequence - next_sequence;
     partial_feed_sequence = position.next_sequence;
-    partial_update_count = static_cast<std::uint32_t>(position.partial_update_count);
+    partial_update_count = position.partial_update_count;
   }
-  [[nodiscard]] StateVersion get_version() const noexcept {
-    return {times, get_feed_position(), instrument_count != 0};
-  }
+  [[nodiscard]] StateVersion get_version() const noexcept { return {feed_generation, get_feed_position()}; }
 
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
     if (step == 0) [[likely]]
       return;
-    feed_sequence_offset += get_feed_advance(step) - 1;
-    if (!is_partial_step(step)) return;
+    --feed_sequence_offset;
     const std::uint64_t feed_sequence = sequence + 1 + feed_sequence_offset;
     partial_update_count = feed_sequence == partial_feed_sequence ? partial_update_count + 1 : 1;
     partial_feed_sequence = feed_sequence;
@@ -318,7 +246,7 @@ struct StreamState : StreamPosition {
   // Without the feed time of any of its messages, it may be of an earlier use of the session start.
   [[nodiscard]] bool lacks_feed_mark() const noexcept {
     return feed_mark.next_sequence <= 1 &&
-           get_feed_position().next_sequence > std::max<std::uint64_t>(complete_from, 1) &&
+           get_feed_position().next_sequence > std::max<std::uint64_t>(coverage.complete_from, 1) &&
            !is_private_session(feed_session_id);
   }
   // Whether feed_mark would show that a feed from first_sequence on is of another use of the session start. That needs
@@ -352,9 +280,8 @@ struct StreamState : StreamPosition {
       instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};
-      complete_from = update.feed_gap.next_sequence;
-      set_loss(std::max(get_loss(), {update.payload_words[2], static_cast<std::uint32_t>(update.source_time_ns)}));
-      set_feed_position({feed_session_id, complete_from});
+      coverage = {1, update.feed_gap.next_sequence};
+      set_feed_position({feed_session_id, coverage.complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);
     } else if (update.kind == kFlagsRecord) {
@@ -363,15 +290,16 @@ struct StreamState : StreamPosition {
       epoch = {update.payload_words[0], update.payload_words[1]};
       clock_bound.offset_ns = update.source_time_ns;
       clock_bound.valid_until_ns = static_cast<std::int64_t>(update.payload_words[2]);
-      epoch_start = {};
+      epoch_start = {.feed_generation = feed_generation};
       epoch_ring_position = ring_position;
     } else if (update.kind == kContinuationRecord) {
       epoch_start.continuations[update.flags % epoch_start.continuations.size()] = {
           {update.payload_words[0], update.payload_words[1]}, update.payload_words[2]};
-    } else if (update.kind == kFeedMarkRecord || update.kind == kFeedClockRecord) {
-      feed_mark.apply_record(update);
+    } else if (update.kind == kFeedMarkRecord) {
+      feed_mark = FeedMark::from_record(update);
     } else if (update.kind == kEpochTimesRecord) {
       epoch_start.times = std::bit_cast<EpochTimes>(std::array{update.payload_words[0], update.payload_words[1]});
+      epoch_start.feed_generation = feed_generation = std::max(feed_generation, update.payload_words[2]);
     }
   }
 };

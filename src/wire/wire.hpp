@@ -50,16 +50,10 @@ struct DataHeader {
   WireHeader header;
   std::uint64_t first_sequence = 0;
   BaseTimes base;
-  // In kLive. In kRepair: 0, or get_epoch_distance from the updates' epoch, which the header epoch's EpochStart omits.
-  std::uint32_t publisher_address = 0;
+  std::uint32_t publisher_address = 0;  // In kLive.
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags, and a SenderDelay.
 };
-
-// The difference of the counters. It saturates after 49 days.
-[[nodiscard]] inline std::uint32_t get_epoch_distance(const Epoch& earlier, const Epoch& later) noexcept {
-  return static_cast<std::uint32_t>(std::min<std::uint64_t>(later.counter - earlier.counter, UINT32_MAX));
-}
 
 // Of live data, on the publisher's clock. It can be a sixteenth of the delay too early.
 [[nodiscard]] inline std::int64_t get_send_time_ns(const DataHeader& header) noexcept {
@@ -114,11 +108,11 @@ struct ProbeMessage {
   WireHeader header{.type = MessageType::kProbe};
   std::uint64_t nonce = 0;
   std::int64_t send_time_ns = 0;
-  std::uint64_t cookie = 0;    // For a relay.
-  std::uint64_t reset_ms = 0;  // Of its segment, while the host cannot enter the epoch.
+  std::uint64_t cookie = 0;           // For a relay.
+  std::uint64_t feed_generation = 0;  // Of its segment, while the host cannot enter the epoch.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 286> padding{};
+  std::array<std::uint8_t, 262> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -128,21 +122,20 @@ enum class StatusReason : std::uint8_t {
   kPending,            // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
   kRepairUnavailable,  // The requested update at unavailable_sequence is gone.
   kQueued,             // The requested snapshot chunks wait for the server's byte budget.
-  kStatedLoss,         // It describes no segment, and has only highest_epoch, the feed session and `loss`.
 };
 
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
 struct StatusMessage {
   WireHeader header{.type = MessageType::kStatus};
-  Epoch highest_epoch;                 // Heard of from any host.
-  std::uint64_t highest_reset_ms = 0;  // Likewise.
-  StateTimes times;                    // StreamPosition::times.
+  Epoch highest_epoch;                   // Heard of from any host.
+  std::uint64_t highest_generation = 0;  // Likewise.
+  std::uint64_t feed_generation = 0;
   std::uint64_t next_sequence = 1;
   std::int64_t origin_time_ns = kNoTimeNs;
   FeedPosition feed_position;
-  std::uint64_t complete_from = 0;  // StreamPosition::complete_from.
+  FeedCoverage coverage;
   EpochStart epoch_start;
-  FeedMark feed_mark;       // Its clock_offset_ns, if any, is for a clock that read 0 when this was made.
+  FeedMark feed_mark;
   std::uint64_t flags = 0;  // StreamState::flags.
   std::uint64_t cookie = 0;
   std::uint64_t unavailable_sequence = 0;
@@ -154,10 +147,8 @@ struct StatusMessage {
   std::int64_t bound_age_ns = 0;
   StatusReason reason = StatusReason::kAnnouncement;
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
-  std::uint8_t has_instruments = 0;
-  std::uint8_t padding = 0;
+  std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
-  StatedLoss loss;  // StreamPosition::get_loss.
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -181,15 +172,15 @@ struct RequestMessage {
   std::uint64_t cookie = 0;
   std::uint64_t snapshot_sequence = 0;  // The next_sequence of the latest snapshot of this transfer, or 0.
   std::uint64_t minimum_sequence = 0;   // The lowest next_sequence of a snapshot that the host can use.
-  TableVersion base;                    // For a snapshot. For a repair, a nonzero epoch asks for omitted epochs.
+  TableVersion base;                    // For a snapshot.
   std::int64_t linger_ns = 0;           // With an attempt above 0: a multicast this recent answers the request.
   std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
   std::uint32_t range_count = 0;
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 176);
-static_assert(sizeof(ProbeMessage) == 352 && sizeof(StatusMessage) == 352 && sizeof(RequestMessage) == 544);
+static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 168);
+static_assert(sizeof(ProbeMessage) == 328 && sizeof(StatusMessage) == 328 && sizeof(RequestMessage) == 544);
 
 // XXH3-64.
 [[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;

@@ -77,7 +77,8 @@ class StreamTest : public testing::Test {
   void SetUp() override {
     std::filesystem::create_directories(directory_);
     std::ofstream(config_path_) << "stream = 'c'\nmax_instruments = 16\nuser_kind_count = 2\nmax_age = '60s'\n"
-                                << "[network]\ntransport = 'unicast'\n[[hosts]]\nname = 'a'\nroles = ['publisher']\n"
+                                << "[feed]\nage_from = 'arrival'\n[network]\ntransport = 'unicast'\n[[hosts]]\nname = "
+                                   "'a'\nroles = ['publisher']\n"
                                 << "address = '127.71." << getpid() / 250 % 250 << '.' << getpid() % 250 + 1 << "'\n"
                                 << "ring_slots = 4096\ndirectory = '" << directory_ << "'\n";
     FurlongError error{};
@@ -349,9 +350,9 @@ class SequencedStreamTest : public StreamTest {
     return furlong_publisher_publish_feed_heartbeat(publisher_, &heartbeat);
   }
 
-  FurlongPublishResult publish_restatement(std::uint64_t next_sequence, const std::vector<FurlongUpdate>& updates) {
-    const FurlongFeedRestatement restatement{session_start_ns_, next_sequence, updates.data(), updates.size()};
-    return furlong_publisher_publish_feed_restatement(publisher_, &restatement);
+  FurlongPublishResult load_snapshot(std::uint64_t next_sequence, const std::vector<FurlongUpdate>& updates) {
+    const FurlongFeedSnapshot snapshot{session_start_ns_, next_sequence, updates.data(), updates.size()};
+    return furlong_publisher_load_snapshot(publisher_, &snapshot);
   }
 
   bool has_fresh_quote() {
@@ -380,7 +381,7 @@ TEST_F(SequencedStreamTest, MessageTakesOneSequenceAndBatchOneForEachUpdate) {
   EXPECT_TRUE(events_.gaps.empty());
 }
 
-TEST_F(SequencedStreamTest, SequenceJumpIsAFeedGapThatARestatementRepairs) {
+TEST_F(SequencedStreamTest, SequenceJumpIsAFeedGapThatASnapshotRepairs) {
   EXPECT_EQ(publish_message(10, {make_quote(0)}), FURLONG_PUBLISH_ACCEPTED);
   poll_until_current();
   ASSERT_EQ(events_.gaps.size(), 1);
@@ -391,8 +392,9 @@ TEST_F(SequencedStreamTest, SequenceJumpIsAFeedGapThatARestatementRepairs) {
   EXPECT_FALSE(furlong_delivery_is_fresh(&events_.deliveries.back()));
 
   const std::vector state{make_definition(0, "IBM"), make_update(0, FURLONG_KIND_STATUS), make_quote(0)};
-  EXPECT_EQ(publish_restatement(10, state), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
-  EXPECT_EQ(publish_restatement(11, state), FURLONG_PUBLISH_ACCEPTED);
+  EXPECT_TRUE(furlong_publisher_needs_snapshot(publisher_));
+  EXPECT_EQ(load_snapshot(10, state), FURLONG_PUBLISH_OUT_OF_SEQUENCE);
+  EXPECT_EQ(load_snapshot(11, state), FURLONG_PUBLISH_ACCEPTED);
   poll_until([&] { return has_fresh_quote(); });
 }
 

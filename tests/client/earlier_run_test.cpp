@@ -22,11 +22,10 @@ TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNot
   EXPECT_THAT(drain(), testing::Contains("live"));
 }
 
-TEST_F(ReusedSessionStart, EarlierFeedTimeWithinThePublishersMaxDelayIsFollowed) {
+TEST_F(ReusedSessionStart, EarlierFeedTimeWithinTheJitterIsFollowed) {
   const auto write_mark = [&](std::int64_t feed_time_ns) {
     host.get_writer().set_feed_mark({.feed_time_ns = feed_time_ns,
-                                     .next_sequence = host.get_writer().get_state().get_feed_position().next_sequence,
-                                     .max_delay_ms = 50});
+                                     .next_sequence = host.get_writer().get_state().get_feed_position().next_sequence});
     host.publish_heartbeat();
   };
   write_mark(10 * kSecondNs);
@@ -34,7 +33,7 @@ TEST_F(ReusedSessionStart, EarlierFeedTimeWithinThePublishersMaxDelayIsFollowed)
   host.replace_segment(geometry);
   host.install_current_state();
   test_time_ns += 200 * kMillisecondNs;
-  write_mark(10 * kSecondNs - 20 * kMillisecondNs);
+  write_mark(10 * kSecondNs - kFeedTimeJitterNs);
   drain();
   EXPECT_EQ(subscriber->get_status(), Status::kLive);
 }

@@ -43,9 +43,9 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
     writer->get_writer().install(position, {}, {0, -kNoTimeNs, 0}, 0, {}, detail::UserValueTable(0, 0));
     return poll_later();
   }
-  Status install_session(std::uint64_t session_id, const StateTimes& times) {
+  Status install_session(std::uint64_t session_id, std::uint64_t generation) {
     return install_state(
-        {.epoch = {++epoch_counter}, .next_sequence = 9, .feed_session_id = session_id, .times = times});
+        {.epoch = {++epoch_counter}, .next_sequence = 9, .feed_generation = generation, .feed_session_id = session_id});
   }
   void replace_segment() {
     stop_writer();
@@ -67,45 +67,32 @@ class RemovedSegment : public testing::TestWithParam<std::int64_t> {
   std::uint64_t epoch_counter = 100;
 };
 
-TEST_P(RemovedSegment, ResetOfTheNextOneVoidsAStateThatStartedInTheFuture) {
-  const std::uint64_t now_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000;
-  ASSERT_EQ(install_state(
-                {.epoch = {100}, .next_sequence = 9, .feed_session_id = 1U << 31U, .times = {0, now_ms + 3'600'000}}),
-            Status::kLive);
-  stop_writer();
-  std::filesystem::remove(get_stream_path(directory.get_path(), "test", ".segment"));
-  poll_later();
-  start_writer();
-  for (const std::uint64_t reset_ms : {now_ms - 60'000, now_ms + 60'000}) {
-    const Status status =
-        install_state({.epoch = {reset_ms}, .next_sequence = 9, .feed_session_id = 1, .times = {reset_ms, reset_ms}});
-    EXPECT_EQ(status == Status::kLive, reset_ms > now_ms);
-  }
+TEST_P(RemovedSegment, LowerGenerationOfTheNextOneMayNotGoBack) {
+  ASSERT_EQ(install_session(2, 50), Status::kLive);
+  replace_segment();
+  EXPECT_NE(install_session(1, 0), Status::kLive);
+  EXPECT_EQ(install_session(2, 0), Status::kLive);
 }
 
-// Every reset is dated after the attachment, as if the reader's wall clock were behind.
 TEST_P(RemovedSegment, ResetThatTheReaderHasFollowedDoesNotCountAgainInTheNextOne) {
-  const std::uint64_t base_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000 + 3'600'000;
-  ASSERT_EQ(install_session(2, {base_ms + 1, base_ms + 1}), Status::kLive);
-  ASSERT_EQ(install_session(2, {base_ms + 2, base_ms + 2}), Status::kLive);
+  ASSERT_EQ(install_session(2, 51), Status::kLive);
+  ASSERT_EQ(install_session(2, 52), Status::kLive);
   replace_segment();
-  EXPECT_NE(install_session(1, {0, base_ms}), Status::kLive);
-  EXPECT_NE(install_session(1, {base_ms + 1, base_ms + 1}), Status::kLive);
-  EXPECT_EQ(install_session(1, {base_ms + 3, base_ms + 3}), Status::kLive);
+  EXPECT_NE(install_session(1, 0), Status::kLive);
+  EXPECT_NE(install_session(1, 51), Status::kLive);
+  EXPECT_EQ(install_session(1, 53), Status::kLive);
 }
 
-// The publisher has lost the first reset, and hears of it again after the second one.
-TEST_P(RemovedSegment, ResetThatWasDatedInTheFutureDoesNotCountAgain) {
-  const std::uint64_t now_ms = static_cast<std::uint64_t>(std::time(nullptr)) * 1000;
-  const StateTimes future_times{now_ms + 3'600'000, now_ms + 3'600'000};
-  ASSERT_EQ(install_session(2, future_times), Status::kLive);
+// The publisher has lost the first reset, which a wall clock in the future numbered, and hears of it after the second.
+TEST_P(RemovedSegment, ResetBelowALostGenerationCountsAndThatOneDoesNotCountAgain) {
+  ASSERT_EQ(install_session(3, 1000), Status::kLive);
   replace_segment();
-  ASSERT_NE(install_session(2, {0, now_ms}), Status::kLive);
-  ASSERT_EQ(install_session(2, {now_ms + 60'000, now_ms + 60'000}), Status::kLive);
-  EXPECT_NE(install_session(1, future_times), Status::kLive);
+  ASSERT_NE(install_session(2, 0), Status::kLive);
+  ASSERT_EQ(install_session(2, 50), Status::kLive);
+  EXPECT_NE(install_session(1, 1000), Status::kLive);
   EXPECT_THAT(subscriber.describe_staleness(), HasSubstr("furlong reset-feed"));
-  EXPECT_EQ(install_session(2, future_times), Status::kLive);
-  EXPECT_EQ(install_session(1, {future_times.reset_ms + 1, future_times.reset_ms + 1}), Status::kLive);
+  EXPECT_EQ(install_session(2, 1000), Status::kLive);
+  EXPECT_EQ(install_session(1, 1001), Status::kLive);
 }
 
 TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {

@@ -10,7 +10,7 @@ using ResetCause = SubscriberFixture;
 
 TEST_F(ResetCause, PublisherThatHasHadNoFeedSinceTheResetIsNotYetASilentFeed) {
   subscribe();
-  host.get_writer().install({.epoch = {1000}, .times = {1, 1}}, {}, {0, -kNoTimeNs, 0}, kFeedSilentFlag, {},
+  host.get_writer().install({.epoch = {1000}, .feed_generation = 1}, {}, {0, -kNoTimeNs, 0}, kFeedSilentFlag, {},
                             detail::UserValueTable(0, 0));
   drain();
   EXPECT_THAT(subscriber->describe_staleness(), HasSubstr("reason=feed_reset"));

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "feed/live/line_arbiter.hpp"
-#include "protocol/publisher/feed_admission.hpp"
+#include "protocol/sequencer/feed_admission.hpp"
 #include "support/checking_feed_sink.hpp"
 
 namespace furlong {
@@ -201,14 +201,11 @@ TEST_P(FeedAdmissionTest, ReusedSessionStartIsAConflictUntilAResetOrALaterSessio
     EXPECT_TRUE(admission_.has_conflict());
     EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
     if (is_reset) {
-      admission_.set_reset_time(1);
-      admission_.reset(now_ns_);
+      admission_.reset(1, now_ns_);
       arbiter_.forget_positions();
     }
     position_ = {kSession + (is_reset ? 0UL : 1UL), 1};
     send(make_opening(0, "BAC", 16));
-    EXPECT_EQ(get_fresh_bid("BAC").has_value(), !is_reset);  // It could be a late copy from before the reset.
-    send_heartbeats(101);
     EXPECT_EQ(get_fresh_bid("BAC"), 16);
   }
 }
@@ -237,15 +234,15 @@ TEST_P(FeedAdmissionTest, HeartbeatOfAnotherPositionNeitherVouchesNorDiscards) {
   }
 }
 
-TEST_P(FeedAdmissionTest, JumpIsAGapThatARestatementRepairsWithoutASequence) {
+TEST_P(FeedAdmissionTest, JumpIsAGapThatASnapshotRepairsWithoutASequence) {
   position_.next_sequence = kFarSequence;
   send({make_bid(0, 101)});
   send_heartbeats(5);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
   const Updates opening = make_opening(0, "IBM", 102);
-  EXPECT_EQ(admission_.admit_restatement({kSession, kFarSequence, opening}, now_ns_), PublishResult::kOutOfSequence);
+  EXPECT_EQ(admission_.admit_snapshot({kSession, kFarSequence, opening}, now_ns_), PublishResult::kOutOfSequence);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  EXPECT_EQ(admission_.admit_restatement({kSession, kFarSequence + 1, opening}, now_ns_), PublishResult::kAccepted);
+  EXPECT_EQ(admission_.admit_snapshot({kSession, kFarSequence + 1, opening}, now_ns_), PublishResult::kAccepted);
   EXPECT_EQ(get_fresh_bid("IBM"), 102);
   EXPECT_EQ(admission_.get_position(), position_);
 }
@@ -260,22 +257,32 @@ TEST_P(FeedAdmissionTest, ImpossibleSessionStartChangesNothing) {
   }
 }
 
-TEST_P(FeedAdmissionTest, DelayBeyondMaxDelayAddsToTheAge) {
+TEST_P(FeedAdmissionTest, WholeDelayAddsToTheAge) {
   now_ns_ += kSecondNs;
   send({make_bid(0, 101)}, 300 * kMillisecondNs);
-  EXPECT_NEAR(now_ns_ - sink_.get_origin_time_ns(), 295 * kMillisecondNs, kMillisecondNs);
-  send({make_bid(0, 102)}, 4 * kMillisecondNs);
-  EXPECT_EQ(get_fresh_bid("IBM"), 102);
+  EXPECT_NEAR(now_ns_ - sink_.get_origin_time_ns(), 300 * kMillisecondNs, kMillisecondNs);
+  send({make_bid(0, 102)}, 2 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
+  send({make_bid(0, 103)}, kMillisecondNs / 2);
+  EXPECT_EQ(get_fresh_bid("IBM"), 103);
 }
 
-TEST_P(FeedAdmissionTest, SessionWithoutABestDelayIsJudgedByTheWallClock) {
-  now_ns_ += 60 * kSecondNs;
-  position_ = {kSession + 1, 1};
-  send(make_opening(0, "IBM", 101), 30 * kSecondNs);
-  send({make_bid(0, 102)}, 200 * kMillisecondNs);
-  EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  send({make_bid(0, 103)}, 50 * kMillisecondNs);
-  EXPECT_EQ(get_fresh_bid("IBM"), 103);
+TEST_P(FeedAdmissionTest, SnapshotReplacesOnlyATableWithAGapAndOnlyOnce) {
+  const auto load = [&](std::uint64_t next_sequence) {
+    return admission_.admit_snapshot({kSession, next_sequence, make_opening(0, "IBM", 102)}, now_ns_);
+  };
+  EXPECT_EQ(load(position_.next_sequence), PublishResult::kSnapshotNotNeeded);
+  EXPECT_EQ(load(position_.next_sequence + 5), PublishResult::kSnapshotNotNeeded);
+  EXPECT_EQ(load(1), PublishResult::kInvalidSequence);
+  EXPECT_EQ(get_fresh_bid("IBM"), 100);
+  admission_.report_loss(now_ns_);
+  position_.next_sequence += 5;
+  EXPECT_EQ(load(position_.next_sequence), PublishResult::kAccepted);
+  EXPECT_EQ(load(position_.next_sequence), PublishResult::kSnapshotNotNeeded);
+  EXPECT_EQ(admission_.get_position(), position_);
+  EXPECT_EQ(get_fresh_bid("IBM"), 102);
+  EXPECT_EQ(get_fresh_volume("IBM"), std::nullopt);
+  EXPECT_EQ(get_fresh_bid("BAC"), std::nullopt);
 }
 
 TEST_P(FeedAdmissionTest, MessagesYieldAnyNumberOfUpdatesOnce) {
@@ -297,15 +304,14 @@ TEST_P(FeedAdmissionTest, RefusedUpdateIsAGapEvenIfItsSequenceIsUsedAgain) {
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
 }
 
-TEST_P(FeedAdmissionTest, HeartbeatWithoutATimeIsAsLateAsTheBacklogThatItIsIn) {
+TEST_P(FeedAdmissionTest, HeartbeatWithoutATimeKeepsPricesFreshOnlyWithAgesFromArrival) {
   now_ns_ += kSecondNs;
-  send({make_bid(0, 101)}, 300 * kMillisecondNs);
   admit_batch({kSession, position_.next_sequence, kNoFeedTime, now_ns_});
-  send({make_bid(0, 102)}, 200 * kMillisecondNs);
+  EXPECT_EQ(last_refusal_, PublishResult::kAccepted);
   EXPECT_EQ(get_fresh_bid("IBM"), std::nullopt);
-  now_ns_ += kSecondNs;
+  sink_.config.feed_clock = FeedClock::kArrival;
   admit_batch({kSession, position_.next_sequence, kNoFeedTime, now_ns_});
-  EXPECT_EQ(get_fresh_bid("IBM"), 102);
+  EXPECT_EQ(get_fresh_bid("IBM"), 100);
 }
 
 // Publishes one message for a standby whose stream has `mark`.

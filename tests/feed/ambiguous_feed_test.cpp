@@ -69,15 +69,6 @@ TEST_F(AmbiguousFeed, LossAfterAHeldJumpInvalidatesItsUpdates) {
   EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 
-TEST_F(AmbiguousFeed, AnotherHandlersLossDuringTheHoldInvalidatesTheHeldUpdates) {
-  ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
-  ASSERT_EQ(admit_message(1'000'002, make_opening(101)), kAccepted);
-  sink_.stream.feed_session_id = session_start_ns_;
-  sink_.stream.loss_sequence = 2;
-  ASSERT_EQ(admit_heartbeat(1'000'003), kAccepted);
-  EXPECT_EQ(get_valid_bid(), std::nullopt);
-}
-
 TEST_F(AmbiguousFeed, LossDoesNotConfirmAMisnumberedMessage) {
   ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted);
   static_cast<void>(admit_message(1'000'002, {make_bid(101)}));
@@ -91,7 +82,7 @@ TEST_F(AmbiguousFeed, LossDoesNotConfirmAMisnumberedMessage) {
 TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
   sink_.stream.feed_session_id = session_start_ns_;
   sink_.stream.feed_mark = {get_feed_time_ns(), 10};
-  ASSERT_EQ(admit_restatement(10, make_opening(100)), kAccepted);
+  ASSERT_EQ(admit_snapshot(10, make_opening(100)), kAccepted);
   feed_delay_ns_ = 8 * kMillisecondNs;
   EXPECT_EQ(admit_message(10, {make_bid(101)}), kAccepted);
   EXPECT_EQ(admission_.make_mark().feed_time_ns, sink_.stream.feed_mark.feed_time_ns);
@@ -103,7 +94,7 @@ TEST_F(AmbiguousFeed, TimestampJitterAtASnapshotStartIsNoConflict) {
 TEST_F(AmbiguousFeed, EarlierRunAtASnapshotStartIsAConflict) {
   sink_.stream.feed_session_id = session_start_ns_;
   sink_.stream.feed_mark = {get_feed_time_ns(), 10};
-  ASSERT_EQ(admit_restatement(10, make_opening(100)), kAccepted);
+  ASSERT_EQ(admit_snapshot(10, make_opening(100)), kAccepted);
   feed_delay_ns_ = 110 * kMillisecondNs;
   EXPECT_EQ(admit_message(10, {make_bid(101)}), kFeedConflict);
 }
@@ -120,7 +111,7 @@ class QuietLinkedFeed : public LinkedAdmissionFixture {
 };
 
 TEST_F(QuietLinkedFeed, HeartbeatsStartTheStateAfterAReset) {
-  admission_.reset(now_ns_);
+  admission_.reset(1, now_ns_);
   EXPECT_EQ(admit_heartbeats_for_a_second(2), kAccepted);
 }
 
@@ -129,41 +120,21 @@ TEST_F(QuietLinkedFeed, HeartbeatsSkipAHoleOnlyAfterAStatedLoss) {
   EXPECT_EQ(get_valid_bid(), 100);
   admission_.report_loss(now_ns_);
   EXPECT_EQ(admit_heartbeats_for_a_second(5), kAccepted);
-  EXPECT_EQ(sink_.get_origin_time_ns(), now_ns_);
+  EXPECT_NEAR(sink_.get_origin_time_ns(), now_ns_, kMicrosecondNs);
 }
 
-TEST_F(QuietLinkedFeed, HeartbeatsApplyARestatementAtTheStartOfTheNextSession) {
-  session_start_ns_ = get_feed_time_ns();
-  ASSERT_EQ(admit_restatement(1, make_opening(101)), kAccepted);
-  static_cast<void>(admit_heartbeats_for_a_second(1));
-  EXPECT_EQ(get_valid_bid(), 101);
-}
-
-TEST_F(QuietLinkedFeed, MessageThatIsLateWithinMaxAgeLeavesLaterHeartbeatsFresh) {
-  sink_.config.max_age_ns = 20 * kMillisecondNs;
-  const auto admit_untimed_heartbeat = [&](std::uint64_t next_sequence) {
-    now_ns_ += 100 * kMillisecondNs;
-    return admission_.admit_heartbeat({session_start_ns_, next_sequence, kNoFeedTime, now_ns_}, now_ns_);
-  };
-  ASSERT_EQ(admit_untimed_heartbeat(2), kAccepted);
-  feed_delay_ns_ = 18 * kMillisecondNs;
-  ASSERT_EQ(admit_message(2, {make_bid(101)}), kAccepted);
-  ASSERT_EQ(admit_untimed_heartbeat(3), kAccepted);
-  EXPECT_LT(now_ns_ - sink_.get_origin_time_ns(), sink_.config.max_age_ns);
-}
-
-TEST_F(AmbiguousFeed, PastResetRefusesOnlyWhatArrivedBeforeIt) {
+TEST_F(AmbiguousFeed, ResetRefusesOnlyWhatArrivedBeforeIt) {
   now_ns_ += 10 * kSecondNs;
-  admission_.set_reset_time(to_epoch_time_ms(get_feed_time_ns() - 5 * kSecondNs));
-  admission_.reset(now_ns_);
+  admission_.reset(1, now_ns_);
+  now_ns_ += 2 * kMillisecondNs;
   const Updates updates = make_opening(100);
   const auto admit_with_age = [&](std::int64_t age_ns) {
     return admission_.admit_message({session_start_ns_, 1, get_feed_time_ns() - age_ns, now_ns_ - age_ns, updates},
                                     now_ns_);
   };
-  EXPECT_EQ(admit_with_age(6 * kSecondNs), kOutOfSequence);
+  EXPECT_EQ(admit_with_age(3 * kMillisecondNs), kOutOfSequence);
   EXPECT_EQ(admit_with_age(kMillisecondNs), kAccepted);
-  EXPECT_EQ(sink_.get_origin_time_ns(), now_ns_ - kMillisecondNs);
+  EXPECT_NEAR(sink_.get_origin_time_ns(), now_ns_ - kMillisecondNs, kMicrosecondNs);
 }
 
 TEST_F(AmbiguousFeed, LateMessageAfterAnUntimedHeartbeatIsNotFresh) {

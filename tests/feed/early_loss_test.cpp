@@ -36,9 +36,12 @@ TEST_F(EarlyLoss, ReportBeforeTheFirstMessageAppliesToThatSessionAlone) {
 
 using StatedInvalidation = LinkedAdmissionFixture;
 
-TEST_F(StatedInvalidation, FeedGapInsideARestatementInvalidatesEveryInstrument) {
-  EXPECT_EQ(admit_message(1, make_opening(100)), kAccepted);
-  EXPECT_EQ(admit_restatement(2, {Update{1, UpdateKind::kFeedGap}}), kInvalidKind);
+TEST_F(StatedInvalidation, FeedGapInsideAMessageOrSnapshotVoidsTheUpdatesBeforeIt) {
+  Updates updates = make_opening(100);
+  updates.push_back(Update{1, UpdateKind::kFeedGap});
+  EXPECT_EQ(admit_message(1, updates), kInvalidKind);
+  EXPECT_EQ(get_valid_bid(), std::nullopt);
+  EXPECT_EQ(admit_snapshot(2, updates), kInvalidKind);
   EXPECT_EQ(get_valid_bid(), std::nullopt);
 }
 

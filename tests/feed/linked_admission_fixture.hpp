@@ -28,8 +28,8 @@ class LinkedAdmissionFixture : public testing::Test {
   PublishResult admit_heartbeat(std::uint64_t next_sequence) {
     return admission_.admit_heartbeat({session_start_ns_, next_sequence, get_feed_time_ns(), now_ns_}, now_ns_);
   }
-  PublishResult admit_restatement(std::uint64_t next_sequence, const Updates& updates) {
-    return admission_.admit_restatement({session_start_ns_, next_sequence, updates}, now_ns_);
+  PublishResult admit_snapshot(std::uint64_t next_sequence, const Updates& updates) {
+    return admission_.admit_snapshot({session_start_ns_, next_sequence, updates}, now_ns_);
   }
 
   [[nodiscard]] std::int64_t get_feed_time_ns() const { return sink_.clocks.get_wall_time_ns() - feed_delay_ns_; }

@@ -14,7 +14,7 @@
 #include "feed/live/live_format.hpp"
 #include "feed/memory_file.hpp"
 #include "feed/refreshing_trace.hpp"
-#include "protocol/publisher/feed_admission.hpp"
+#include "protocol/sequencer/feed_admission.hpp"
 #include "support/checking_feed_sink.hpp"
 
 namespace furlong {

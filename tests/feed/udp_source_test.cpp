@@ -1,5 +1,6 @@
 #include "feed/live/udp_source.hpp"
 
+#include <set>
 #include <thread>
 
 #include "core/stream_name.hpp"
@@ -66,13 +67,13 @@ TEST_P(UdpSourceTest, CarriesAFeedOnBothLines) {
 }
 
 TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
+  const std::int64_t start_ns = get_time_ns();
   LineSender sender = make_line_sender(0);
   sender.send(get_range(0, 10));
   poll_until([&] { return received_.size() == 10; });
-  const std::int64_t start_ns = get_time_ns();
   std::optional<SourceClockSample> sample;
   poll_until([&] {
-    sample = source_->probe_clock();
+    sample = source_->take_clock_sample();
     sender.answer_probes(kStartNs, [] { return kStartNs + 7; });
     return sample.has_value();
   });
@@ -83,46 +84,17 @@ TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
   EXPECT_LE(reply.probe_time_ns, get_time_ns());
 }
 
-TEST_P(UdpSourceTest, ReplyHasTheTimeOfItsArrivalAndNotOfItsReading) {
+TEST_P(UdpSourceTest, RepliesOfAnEarlierSessionDoNotHideThoseOfTheCurrentOne) {
   LineSender sender = make_line_sender(0);
   sender.send(get_range(0, 10));
   poll_until([&] { return received_.size() == 10; });
-  // The kernel enables its timestamps asynchronously, so the first replies can have the time of their reading.
+  std::int64_t reply_count = 0;
+  std::set<std::int64_t> session_starts;
   poll_until([&] {
-    sender.answer_probes(kStartNs, [] { return kStartNs; });
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    const std::int64_t read_ns = get_time_ns();
-    const std::optional<SourceClockSample> sample = source_->probe_clock();
-    return sample && sample->reply_time_ns >= sample->probe_time_ns &&
-           sample->reply_time_ns < read_ns - 10 * kMillisecondNs;
+    sender.answer_probes(kStartNs + reply_count % 2, [&] { return kStartNs + ++reply_count; });
+    if (const auto sample = source_->take_clock_sample()) session_starts.insert(sample->session_start_ns);
+    return session_starts.size() == 2;
   });
-}
-
-TEST_P(UdpSourceTest, OneCallReadsTheRepliesToEveryProbeThatWaitedAtTheSender) {
-  LineSender sender = make_line_sender(0);
-  sender.send(get_range(0, 10));
-  poll_until([&] { return received_.size() == 10; });
-  constexpr int kProbeCount = 100;
-  std::int64_t last_probe_ns = 0;
-  for (int count = 0; count < kProbeCount; ++count) {
-    last_probe_ns = get_time_ns();
-    EXPECT_FALSE(source_->probe_clock().has_value());
-  }
-  int reply_count = 0;
-  poll_until([&] {
-    sender.answer_probes(kStartNs, [&] {
-      ++reply_count;
-      return kStartNs;
-    });
-    return reply_count == kProbeCount;
-  });
-  int sample_count = 0;
-  poll_until([&] {
-    const std::optional<SourceClockSample> sample = source_->probe_clock();
-    sample_count += sample ? 1 : 0;
-    return sample && sample->probe_time_ns >= last_probe_ns;
-  });
-  EXPECT_LE(sample_count, 3);  // The kernel may still be delivering the last replies.
 }
 
 TEST_P(UdpSourceTest, APauseNeitherLosesWhatOneLineHoldsNorMakesItLookNew) {

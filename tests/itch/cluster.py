@@ -105,11 +105,9 @@ class Cluster:
             )
 
     def start_handler(self, name: str, uses_snapshot: bool = False) -> None:
-        """Each host's handler restates with another period."""
         server_address = self.hosts["exchange"].address
         command = [self.handler_binary, self.config_path, "--host", name, "--sleep", "--time-zone", self.time_zone]
         command += ["--local-address", self.hosts[name].address, "--request-server", f"{server_address}:{REQUEST_PORT}"]
-        command += ["--restatement-period-ms", 70 + 41 * self.hosts[name].index]
         for option, (group, port) in zip(("--line-a", "--line-b"), self.links[name].lines):
             command += [option, f"{group}:{port}"]
         if uses_snapshot:

@@ -47,6 +47,8 @@ class LinkedFeedTest : public ::testing::Test {
                          .repair_group = 0xEF00'0001 + suffix,
                          .socket_buffer_bytes = 200'000,
                          .reorder_window_updates = 1U << 12U};
+    config.feed_clock = FeedClock::kDeclared;
+    config.max_clock_error_ns = kMillisecondNs;
     config.takeover_timeout_ns = 200 * kMillisecondNs;
     config.retained_feed_updates = 1U << 12U;
     for (const std::uint32_t number : {1, 2, 3}) {
@@ -62,6 +64,7 @@ class LinkedFeedTest : public ::testing::Test {
       nodes_.push_back(host.is_publisher ? make_recovery_node(config, host) : make_receiver_node(config, host));
       if (host.is_publisher) publishers_.emplace_back(config, host.name);
     }
+    config_ = config;
     subscriber_.emplace(
         SubscriberOptions{.stream = "test", .symbols = {"IBM"}, .directory = config.hosts[2].directory});
   }
@@ -70,10 +73,11 @@ class LinkedFeedTest : public ::testing::Test {
   bool poll_until(const std::function<bool()>& is_done, std::int64_t timeout_ns = 5 * kSecondNs) {
     for (const std::int64_t deadline_ns = get_time_ns() + timeout_ns; get_time_ns() < deadline_ns;) {
       for (Publisher& publisher : publishers_) {
-        if (has_unsequenced_heartbeats_) publisher.publish_heartbeat(get_time_ns());
+        if (has_unsequenced_heartbeats_) publisher.publish_heartbeat(get_time_ns(), read_wall_clock_ns());
         if (!has_unsequenced_heartbeats_) publisher.poll();
         if (!has_feed_heartbeats_) continue;
-        static_cast<void>(publisher.publish_heartbeat({session_start_ns_, next_sequence_, kNoFeedTime, get_time_ns()}));
+        static_cast<void>(
+            publisher.publish_heartbeat({session_start_ns_, next_sequence_, read_wall_clock_ns(), get_time_ns()}));
       }
       for (const auto& node : nodes_) node->poll();
       nodes_.back()->wait();
@@ -115,10 +119,12 @@ class LinkedFeedTest : public ::testing::Test {
     EXPECT_FALSE(poll_until(is_fresh, 500 * kMillisecondNs));
   }
 
-  void expect_recovery_by_restatement() {
+  void expect_recovery_by_snapshot() {
     const std::vector<Update> updates = make_opening(200, TradingStatus::kHalted);
     for (Publisher& publisher : publishers_) {
-      EXPECT_EQ(publisher.publish_restatement({session_start_ns_, next_sequence_, updates}), kAccepted);
+      EXPECT_TRUE(publisher.needs_snapshot());
+      EXPECT_EQ(publisher.load_snapshot({session_start_ns_, next_sequence_, updates}), kAccepted);
+      EXPECT_FALSE(publisher.needs_snapshot());
     }
     EXPECT_TRUE(poll_until([&] {
       return get_fresh_bid() == 200 && subscriber_->get_fresh_trading_status(kInstrument) == TradingStatus::kHalted &&
@@ -135,6 +141,7 @@ class LinkedFeedTest : public ::testing::Test {
   }
 
   TemporaryDirectory directory_;
+  ClusterConfig config_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<Publisher> publishers_;
   std::optional<Subscriber> subscriber_;
@@ -204,7 +211,7 @@ TEST_F(LinkedFeedTest, StatedFeedGapOutlastsTheNextSequence) {
   publish_message({make_trade(0, 0, {100, 1})});
   expect_nothing_fresh();
   EXPECT_EQ(gap_causes_, std::vector{GapCause::kFeedGap});
-  expect_recovery_by_restatement();
+  expect_recovery_by_snapshot();
   expect_failover_without_a_gap();
 }
 
@@ -222,13 +229,13 @@ TEST_F(LinkedFeedTest, FeedGapOfAnUnsequencedFeedHidesNoBacklog) {
   publishers_.pop_back();
   Publisher& publisher = publishers_[0];
   ASSERT_TRUE(poll_until([&] { return publisher.is_active(); }));
-  EXPECT_EQ(publisher.publish(make_opening(100), get_time_ns()), kAccepted);
+  EXPECT_EQ(publisher.publish(make_opening(100), get_time_ns(), read_wall_clock_ns()), kAccepted);
   ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 100; }));
   const std::int64_t arrival_time_ns = get_time_ns();
   has_unsequenced_heartbeats_ = false;
   expect_nothing_fresh();
   publisher.publish_feed_gap();
-  EXPECT_EQ(publisher.publish(make_opening(101), arrival_time_ns), kAccepted);
+  EXPECT_EQ(publisher.publish(make_opening(101), arrival_time_ns, read_wall_clock_ns()), kAccepted);
   EXPECT_FALSE(poll_until([&] { return get_fresh_bid().has_value(); }, 300 * kMillisecondNs));
   has_unsequenced_heartbeats_ = true;
   EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 101; }));
@@ -257,7 +264,7 @@ TEST_F(LinkedFeedTest, RefusedHaltIsAFeedGapEvenIfItsSequenceIsUsedAgain) {
   publish_message({make_trade(0, 0, {100, 1})});
   expect_nothing_fresh();
   EXPECT_EQ(gap_causes_, std::vector{GapCause::kFeedGap});
-  expect_recovery_by_restatement();
+  expect_recovery_by_snapshot();
 }
 
 TEST_F(LinkedFeedTest, HaltThatIsRefusedForLackOfASequenceIsAFeedGap) {
@@ -267,7 +274,7 @@ TEST_F(LinkedFeedTest, HaltThatIsRefusedForLackOfASequenceIsAFeedGap) {
   }
   publish_message({make_trade(0, 0, {100, 1})});
   expect_nothing_fresh();
-  expect_recovery_by_restatement();
+  expect_recovery_by_snapshot();
 }
 
 TEST_F(LinkedFeedTest, InvalidStatusOutlastsTheNextSequence) {
@@ -275,17 +282,65 @@ TEST_F(LinkedFeedTest, InvalidStatusOutlastsTheNextSequence) {
   publish_message({make_status(0, 0, static_cast<TradingStatus>(99))}, kInvalidStatus);
   publish_message({make_bid(101)});
   expect_nothing_fresh();
-  expect_recovery_by_restatement();
+  publish_message({make_status(0, 0, TradingStatus::kTrading)});
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 101 && has_ready_standby(); }));
   expect_failover_without_a_gap();
 }
 
-TEST_F(LinkedFeedTest, DestructorOfAStandbyWaitsUntilTheStreamHasItsLoss) {
+TEST_F(LinkedFeedTest, LossOfOneHandlerCostsReadersNoField) {
   open_session(100);
-  Publisher& standby = publishers_[publishers_[0].is_active() ? 1 : 0];
-  standby.publish_feed_gap();
-  const std::int64_t start_ns = get_time_ns();
-  { const Publisher destroyed = std::move(standby); }
-  EXPECT_GE(get_time_ns() - start_ns, 500 * kMillisecondNs);  // The timeout, because the active handler makes no call.
+  for (const bool is_active : {false, true}) {
+    std::ranges::find(publishers_, is_active, &Publisher::is_active)->publish_feed_gap();
+    publish_message({make_trade(0, 0, {100, 1})});
+    ASSERT_TRUE(poll_until(
+        [&] { return subscriber_->get_fresh_volume(kInstrument) == (is_active ? 2U : 1U) && has_ready_standby(); }));
+    EXPECT_EQ(get_fresh_bid(), 100);
+  }
+}
+
+TEST_F(LinkedFeedTest, SnapshotOfOnlyTheStandbyReplacesAStreamWithAFeedGap) {
+  open_session(100);
+  next_sequence_ += 3;
+  publish_message({make_trade(0, 0, {100, 1})});
+  expect_nothing_fresh();
+  Publisher& standby = *std::ranges::find(publishers_, false, &Publisher::is_active);
+  EXPECT_EQ(standby.load_snapshot({session_start_ns_, next_sequence_, make_opening(200)}), kAccepted);
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 200 && has_ready_standby(); }));
+  EXPECT_EQ(subscriber_->get_fresh_volume(kInstrument), std::nullopt);
+  expect_failover_without_a_gap();
+}
+
+TEST_F(LinkedFeedTest, UnsequencedTakeoverWaitsUntilItsFeedTimePassesTheStreams) {
+  ASSERT_TRUE(poll_until([&] { return has_ready_standby(); }));
+  has_unsequenced_heartbeats_ = false;
+  const auto publish_bid = [&](Publisher& publisher, Price bid_price, std::int64_t feed_time_ns) {
+    EXPECT_EQ(publisher.publish(make_opening(bid_price), get_time_ns(), feed_time_ns), kAccepted);
+  };
+  const std::int64_t old_time_ns = read_wall_clock_ns();
+  ASSERT_TRUE(poll_until([&] {
+    publish_bid(*std::ranges::find(publishers_, true, &Publisher::is_active), 101, read_wall_clock_ns());
+    return get_fresh_bid() == 101;
+  }));
+  std::erase_if(publishers_, std::mem_fn(&Publisher::is_active));
+  EXPECT_FALSE(poll_until(
+      [&] {
+        publish_bid(publishers_[0], 100, old_time_ns);
+        return subscriber_->get_last_state(kInstrument).quote.bid_price == 100;
+      },
+      1500 * kMillisecondNs));
+  EXPECT_TRUE(poll_until([&] {
+    publish_bid(publishers_[0], 102, read_wall_clock_ns());
+    return get_fresh_bid() == 102;
+  }));
+}
+
+TEST_F(LinkedFeedTest, UnsequencedCallNeedsAFeedTime) {
+  EXPECT_EQ(publishers_[0].publish(make_bid(100), get_time_ns()), kInvalidFeedTime);
+  publishers_.clear();
+  config_.feed_clock = FeedClock::kArrival;
+  EXPECT_EQ(Publisher(config_, "1").publish(make_bid(100), get_time_ns()), kUnorderedFeed);
+  config_.feed_clock = FeedClock::kProbed;
+  EXPECT_THROW(Publisher(config_, "1"), std::runtime_error);
 }
 
 TEST_F(LinkedFeedTest, LongRunOfMessagesWithoutUpdatesCostsNoGap) {

@@ -55,7 +55,8 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
                .live_group = 0xEF00'0000 + suffix,
                .repair_group = 0xEF00'0001 + suffix,
                .socket_buffer_bytes = 200'000,
-               .reorder_window_updates = 1U << 12U};
+               .reorder_window_updates = 1U << 12U,
+               .feed_clock = FeedClock::kArrival};
   }
   // A running node would create its statistics file again.
   ~NodeTest() override {

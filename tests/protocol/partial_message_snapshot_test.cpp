@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/publisher/feed_writer.hpp"
-#include "protocol/publisher/standby_state.hpp"
+#include "protocol/failover/standby_state.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
@@ -24,7 +23,7 @@ TEST(PartialMessageSnapshot, DoesNotMakeAnIdenticalFeedDiffer) {
   StreamPosition position{.epoch = {1, 1}, .next_sequence = 2, .instrument_count = 1};
   position.set_feed_position({.session_id = 1, .next_sequence = 1, .partial_update_count = 1});
   writer.install(position, std::array<InstrumentState, 1>{}, {}, 0);
-  write_run(writer, last_run, 0);
+  writer.append_updates(last_run.updates, 0);
   writer.commit();
   standby.compare_with_stream(1);
   EXPECT_TRUE(standby.is_segment_verified());

@@ -1,4 +1,4 @@
-#include "protocol/publisher/standby_state.hpp"
+#include "protocol/failover/standby_state.hpp"
 
 #include <gtest/gtest.h>
 
@@ -33,7 +33,8 @@ TEST(StandbyState, KnowsTheIdsOfASnapshotThatContinuesAComparedEpoch) {
   for (const std::uint64_t first_sequence : {1, 2}) {
     const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
     SegmentWriter writer(segment.get_bytes());
-    StandbyState standby({.max_instruments = 4}, writer, 1, false);
+    const ClusterConfig config{.max_instruments = 4};
+    StandbyState standby(config, writer, 1, false);
     standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
     const std::array updates{define_symbol(0, "IBM"), make_trade(0, 0, {100, 500})};
     standby.apply_updates({.first_sequence = 1, .updates = updates}, 0);
@@ -53,35 +54,17 @@ TEST(StandbyState, KnowsTheIdsOfASnapshotThatContinuesAComparedEpoch) {
   }
 }
 
-TEST(StandbyState, LossAtSequenceOneInvalidatesARestatementFromBeforeAStepDown) {
+TEST(StandbyState, UnsequencedSessionHasNoDefaultStatusOrVolume) {
   const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
   SegmentWriter writer(segment.get_bytes());
-  StandbyState standby({.max_instruments = 4}, writer, 1, false);
-  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
-  writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
-  for (Update update : {define_symbol(0, "IBM"), make_quote(0, 0, {100, 101, 1, 1})}) {
-    update.reserved = kRestatementStep;
-    writer.append_update(update, 0);
-  }
-  standby.restart_from_segment();
-  standby.raise_loss({1, 1});
-  standby.enforce_stated_loss();
-  const StateTable& table = standby.apply_pending_updates();
-  EXPECT_EQ(detail::get_valid_fields(table.get_entries()[0], table.get_position().feed_gap), 0);
-}
-
-TEST(StandbyState, LossAtSequenceOneKeepsTheQuotesOfLaterMessages) {
-  const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
-  SegmentWriter writer(segment.get_bytes());
-  StandbyState standby({.max_instruments = 4}, writer, 1, false);
-  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = static_cast<std::uint64_t>(make_private_session(1))}});
   const std::array updates{define_symbol(0, "IBM"), make_quote(0, 0, {100, 101, 1, 1})};
   standby.apply_updates({.first_sequence = 1, .updates = updates}, 0);
-  standby.raise_loss({1, 1});
-  standby.enforce_stated_loss();
   const StateTable& table = standby.apply_pending_updates();
   const unsigned fields = detail::get_valid_fields(table.get_entries()[0], table.get_position().feed_gap);
-  EXPECT_EQ(fields & (kQuoteValid | kVolumeValid), kQuoteValid);
+  EXPECT_EQ(fields, kDefinitionValid | kQuoteValid);
 }
 
 TEST(StandbyState, CopiesNoDamagedEntry) {
@@ -95,7 +78,8 @@ TEST(StandbyState, CopiesNoDamagedEntry) {
   ASSERT_FALSE(stored_entry.empty());
   stored_entry[offsetof(InstrumentState, volume)] ^= std::byte{1};
 
-  StandbyState standby({.max_instruments = 4}, writer, 1, false);
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
   standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
   standby.restart_from_segment();
   EXPECT_EQ(standby.apply_pending_updates().get_entries()[0].volume, 500U);

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "protocol/publisher/standby_state.hpp"
+#include "protocol/failover/standby_state.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {

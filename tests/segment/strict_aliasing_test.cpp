@@ -12,7 +12,7 @@ constexpr unsigned kStepShift = 8 * offsetof(Update, reserved);
 
 // Both parameters are the same object. If the accesses may not alias, the first store is dead.
 std::uint64_t read_word_between_stores(Update& update, const void* object) {
-  update.reserved = kRestatementStep;
+  update.reserved = kPartialStep;
   const std::uint64_t word = read_word(object, 0);
   update.reserved = 0;
   return word;
@@ -20,7 +20,7 @@ std::uint64_t read_word_between_stores(Update& update, const void* object) {
 
 std::uint16_t read_field_after_write_word(Update& update, void* object) {
   update.reserved = 0;
-  write_word(object, 0, std::uint64_t{kRestatementStep} << kStepShift);
+  write_word(object, 0, std::uint64_t{kPartialStep} << kStepShift);
   return update.reserved;
 }
 
@@ -28,13 +28,13 @@ std::uint16_t read_field_after_write_word(Update& update, void* object) {
 TEST(StrictAliasing, ReadWordSeesAStoreToAField) {
   auto* const volatile function = &read_word_between_stores;
   Update update;
-  EXPECT_EQ(function(update, &update) >> kStepShift, kRestatementStep);
+  EXPECT_EQ(function(update, &update) >> kStepShift, kPartialStep);
 }
 
 TEST(StrictAliasing, FieldSeesWriteWord) {
   auto* const volatile function = &read_field_after_write_word;
   Update update;
-  EXPECT_EQ(function(update, &update), kRestatementStep);
+  EXPECT_EQ(function(update, &update), kPartialStep);
 }
 
 }  // namespace

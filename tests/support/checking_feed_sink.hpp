@@ -4,8 +4,8 @@
 #include <memory>
 #include <string_view>
 
-#include "protocol/publisher/feed_admission.hpp"
-#include "protocol/publisher/feed_writer.hpp"
+#include "protocol/sequencer/feed_admission.hpp"
+#include "protocol/sequencer/update_check.hpp"
 #include "protocol/state_table.hpp"
 
 namespace furlong {
@@ -16,7 +16,7 @@ class CheckingFeedSink final : private FeedSink {
   static constexpr std::int64_t kWallOffsetNs = 1'800'000'000 * kSecondNs;
 
   explicit CheckingFeedSink(std::uint32_t max_instruments, bool is_feed_shared = false)
-      : config{.max_instruments = max_instruments},
+      : config{.max_instruments = max_instruments, .feed_clock = FeedClock::kDeclared},
         admission(config, clocks, stream, *counters, *this, is_feed_shared),
         table_(max_instruments) {}
 
@@ -26,8 +26,9 @@ class CheckingFeedSink final : private FeedSink {
   [[nodiscard]] std::int64_t get_origin_time_ns() const noexcept { return origin_time_ns_; }
 
   std::int64_t now_ns = kSecondNs;
+  std::int64_t wall_error_ns = 0;
   ClusterConfig config;
-  PublisherClocks clocks{[this] { return now_ns; }, [this] { return kWallOffsetNs + now_ns; }};
+  PublisherClocks clocks{[this] { return now_ns; }, [this] { return kWallOffsetNs + now_ns + wall_error_ns; }};
   StreamState stream;
   std::unique_ptr<Counters> counters = std::make_unique<Counters>();
   FeedAdmission admission;
@@ -35,7 +36,7 @@ class CheckingFeedSink final : private FeedSink {
  private:
   void start_session(std::int64_t /*now_ns*/) noexcept override {
     table_.reset(admission.get_position().session_id);
-    origin_time_ns_ = proven_origin_ns_ = update_origin_ns_ = kNoTimeNs;
+    origin_time_ns_ = kNoTimeNs;
     next_sequence_ = 1;
     if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, now_ns);
   }
@@ -52,17 +53,21 @@ class CheckingFeedSink final : private FeedSink {
       }
     }
     if (violation_.empty()) table_.apply(run.updates);
-    // The second bound does not depend on FeedAdmission's own.
-    if (origin_time_ns < std::max(proven_origin_ns_, update_origin_ns_))
-      violation_ = "an update is older than a message before it";
-    update_origin_ns_ = origin_time_ns;
-    origin_time_ns_ = std::min(origin_time_ns_, origin_time_ns);
+    if (origin_time_ns < origin_time_ns_) violation_ = "an update is older than a message before it";
+    origin_time_ns_ = origin_time_ns;
+  }
+  [[nodiscard]] bool needs_snapshot() const noexcept override {
+    return table_.get_position().coverage.lacks_snapshot != 0;
+  }
+  void load_snapshot(std::span<const Update> updates, std::int64_t /*now_ns*/) noexcept override {
+    table_.reset(admission.get_position().session_id);
+    apply_gap(next_sequence_, now_ns);
+    for (const Update& update : updates) table_.apply(std::array{make_publishable(update, config)});
+    table_.mark_handler_snapshot();
   }
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override {
     advance_to(next_sequence);
-    if (times.origin_ns < origin_time_ns_ || admission.get_proven_origin_ns() < proven_origin_ns_)
-      violation_ = "an origin time decreases";
-    proven_origin_ns_ = admission.get_proven_origin_ns();
+    if (times.origin_ns < origin_time_ns_) violation_ = "an origin time decreases";
     origin_time_ns_ = times.origin_ns;
   }
   void advance_to(std::uint64_t sequence) noexcept {
@@ -73,8 +78,6 @@ class CheckingFeedSink final : private FeedSink {
   StateTable table_;
   std::uint64_t next_sequence_ = 0;
   std::int64_t origin_time_ns_ = kNoTimeNs;
-  std::int64_t proven_origin_ns_ = kNoTimeNs;
-  std::int64_t update_origin_ns_ = kNoTimeNs;
   std::string_view violation_;
 };
 

@@ -1,15 +1,19 @@
 #include "feed/live/clock_probe.hpp"
 
+#include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <cstring>
+#include <cerrno>
+#include <system_error>
 #include <utility>
 
 #include "core/unaligned.hpp"
 #include "feed/live/live_format.hpp"
-#include "feed/wall_clock.hpp"
 #include "furlong/clock.hpp"
+#include "os/blocked_signals.hpp"
+#include "os/logger.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -17,26 +21,10 @@ namespace {
 
 constexpr std::array<char, 4> kClockDatagramMagic{'F', 'U', 'R', 'C'};
 constexpr int kMaxReplyCount = 1024;  // Of one call. More than a socket buffer of the default size holds.
-
-// Replies wait for the next call of receive_replies, so only the kernel's timestamp gives their latency.
-FileDescriptor open_probe_socket() noexcept {
-  FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  constexpr int kEnabled = 1;
-  setsockopt(descriptor.get(), SOL_SOCKET, SO_TIMESTAMPNS, &kEnabled, sizeof(kEnabled));
-  return descriptor;
-}
-
-// Converts the timestamp of `message` from the wall clock to the local one. kNoTimeNs if it has none.
-std::int64_t read_arrival_time_ns(const msghdr& message) noexcept {
-  const cmsghdr* const control = CMSG_FIRSTHDR(&message);
-  if (control == nullptr || control->cmsg_level != SOL_SOCKET || control->cmsg_type != SCM_TIMESTAMPNS)
-    return kNoTimeNs;
-  timespec timestamp{};
-  std::memcpy(&timestamp, CMSG_DATA(control), sizeof(timestamp));
-  // In this order, a preemption between the two readings makes the result later, which proves less.
-  const std::int64_t age_ns = get_wall_time_ns() - (timestamp.tv_sec * kSecondNs + timestamp.tv_nsec);
-  return get_time_ns() - age_ns;
-}
+// At the default drift rate, a bound loosens by 2 us between two probes.
+constexpr std::int64_t kProbeIntervalNs = 10 * kMillisecondNs;
+constexpr std::uint32_t kMaxUnansweredCount = 100;  // Of rounds of probes, before an error is logged.
+constexpr std::size_t kMaxSessionCount = 4;         // Of the replies that wait for the polling thread.
 
 }  // namespace
 
@@ -60,47 +48,87 @@ std::optional<SourceClockSample> decode_clock_datagram(std::span<const std::byte
   return is_valid ? std::optional(sample) : std::nullopt;
 }
 
-void SenderClockProber::send_probes() noexcept {
+SenderClockProber::SenderClockProber(std::uint64_t stream_id)
+    : stream_id_(stream_id),
+      socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  if (!socket_.is_open() || !event_.is_open())
+    throw std::system_error(errno, std::generic_category(), "cannot open the socket for the feed's clock probes");
+  const BlockedSignals blocked_signals;
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
+}
+
+SenderClockProber::~SenderClockProber() {
+  thread_.request_stop();
+  eventfd_write(event_.get(), 1);
+}
+
+// Its messages have no age until the first reply, so that probe does not wait for the interval.
+void SenderClockProber::start_session(std::int64_t session_start_ns) noexcept {
+  latest_session_ns_.store(session_start_ns, std::memory_order_relaxed);
+  eventfd_write(event_.get(), 1);
+}
+
+void SenderClockProber::run_thread(const std::stop_token& stop_token) noexcept {
+  std::vector<SourceClockSample> samples;
+  std::uint32_t unanswered_count = 0;
+  for (std::int64_t next_probe_ns = 0; !stop_token.stop_requested();) {
+    if (eventfd_t count = 0; eventfd_read(event_.get(), &count) == 0 || get_time_ns() >= next_probe_ns) {
+      next_probe_ns = get_time_ns() + kProbeIntervalNs;
+      if (send_probes() && ++unanswered_count == kMaxUnansweredCount) {
+        get_logger()->error(
+            "the feed's sender does not answer clock probes, so no message has a known age; if it runs, let it receive "
+            "and answer them, or set feed.max_clock_error");
+      }
+    }
+    receive_replies(samples);
+    if (!samples.empty() && !has_sample_.load(std::memory_order_acquire)) {  // Pairs with the store in take_sample.
+      unanswered_count = 0;
+      sample_ = samples.front();
+      samples.erase(samples.begin());
+      has_sample_.store(true, std::memory_order_release);  // Pairs with the load in take_sample.
+    }
+    std::array requests{pollfd{socket_.get(), POLLIN, 0}, pollfd{event_.get(), POLLIN, 0}};
+    const std::int64_t timeout_ms = samples.empty() ? (next_probe_ns - get_time_ns()) / kMillisecondNs + 1 : 1;
+    poll(requests.data(), requests.size(), static_cast<int>(std::max<std::int64_t>(timeout_ms, 0)));
+  }
+}
+
+bool SenderClockProber::send_probes() noexcept {
+  bool has_sender = false;
   for (const std::atomic<std::uint64_t>& sender : senders_) {
     const std::uint64_t endpoint = sender.load(std::memory_order_relaxed);
     if (endpoint == 0) continue;
-    if (!socket_.is_open()) socket_ = open_probe_socket();
+    has_sender = true;
     const sockaddr_in address =
         to_socket_address({static_cast<std::uint32_t>(endpoint >> 16U), static_cast<std::uint16_t>(endpoint)});
     const ClockDatagram probe = encode_clock_datagram({.probe_time_ns = get_time_ns()}, stream_id_);
     sendto(socket_.get(), probe.data(), probe.size(), 0, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   }
+  return has_sender;
 }
 
-std::optional<SourceClockSample> SenderClockProber::receive_replies() noexcept {
-  const auto get_rank = [](const SourceClockSample& sample) {
-    return std::pair(sample.session_start_ns, sample.probe_time_ns - sample.source_time_ns);
-  };
-  std::optional<SourceClockSample> best;
-  for (int count = 0; count < kMaxReplyCount && socket_.is_open(); ++count) {
+void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples) noexcept {
+  for (int count = 0; count < kMaxReplyCount; ++count) {
     ClockDatagram datagram;
     sockaddr_in address{};
-    iovec buffer{datagram.data(), datagram.size()};
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
-    msghdr message{};
-    message.msg_name = &address;
-    message.msg_namelen = sizeof(address);
-    message.msg_iov = &buffer;
-    message.msg_iovlen = 1;
-    message.msg_control = control.data();
-    message.msg_controllen = control.size();
-    const ssize_t size = recvmsg(socket_.get(), &message, MSG_TRUNC);
-    if (size < 0) break;
+    socklen_t address_size = sizeof(address);
+    const ssize_t size = recvfrom(socket_.get(), datagram.data(), datagram.size(), MSG_TRUNC,
+                                  reinterpret_cast<sockaddr*>(&address), &address_size);
+    if (size < 0) return;
     const bool is_from_sender = std::ranges::any_of(senders_, [&](const std::atomic<std::uint64_t>& sender) {
       return sender.load(std::memory_order_relaxed) >> 16U == to_endpoint(address).address;
     });
     if (!is_from_sender || size != std::ssize(datagram)) continue;
     const std::optional<SourceClockSample> sample = decode_clock_datagram(datagram, stream_id_);
-    if (!sample || sample->source_time_ns == 0 || (best && get_rank(*sample) <= get_rank(*best))) continue;
-    best = sample;
-    best->reply_time_ns = read_arrival_time_ns(message);
+    if (!sample || sample->source_time_ns == 0 || sample->session_start_ns <= 0) continue;
+    const auto other = std::ranges::find(samples, sample->session_start_ns, &SourceClockSample::session_start_ns);
+    if (other == samples.end()) {
+      if (samples.size() < kMaxSessionCount) samples.push_back(*sample);
+    } else if (sample->probe_time_ns - sample->source_time_ns > other->probe_time_ns - other->source_time_ns) {
+      *other = *sample;
+    }
   }
-  return best;
 }
 
 }  // namespace furlong

@@ -6,9 +6,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <thread>
+#include <vector>
 
 #include "os/mapping.hpp"
-#include "protocol/publisher/feed_delay.hpp"
+#include "protocol/sequencer/source_clock.hpp"
 #include "transport/transport.hpp"
 
 // A round trip to the live feed's sender, which bounds its clock without any wall clock. docs/feeds.md has the format.
@@ -22,26 +24,48 @@ using ClockDatagram = std::array<std::byte, 40>;
 [[nodiscard]] std::optional<SourceClockSample> decode_clock_datagram(std::span<const std::byte> bytes,
                                                                      std::uint64_t stream_id) noexcept;
 
-// The publisher's side. It opens its socket at the first probe.
+// The publisher's side. A thread of its own probes the last sender of each line, so the polling thread makes a system
+// call only when a sender or a session is new.
 class SenderClockProber {
  public:
-  explicit SenderClockProber(std::uint64_t stream_id) noexcept : stream_id_(stream_id) {}
+  // The thread inherits the caller's affinity. Throws std::system_error.
+  explicit SenderClockProber(std::uint64_t stream_id);
+  SenderClockProber(const SenderClockProber&) = delete;
+  SenderClockProber& operator=(const SenderClockProber&) = delete;
+  ~SenderClockProber();
 
-  // The polling thread calls it for each new datagram of a line.
-  void record_datagram(std::size_t line_index, const Endpoint& source) noexcept {
-    senders_[line_index].store(std::uint64_t{source.address} << 16U | source.port, std::memory_order_relaxed);
+  // The polling thread calls these two, the first for each new datagram of a line.
+  void record_datagram(std::size_t line_index, const Endpoint& source, std::int64_t session_start_ns) noexcept {
+    const std::uint64_t sender = std::uint64_t{source.address} << 16U | source.port;
+    if (senders_[line_index].load(std::memory_order_relaxed) != sender) [[unlikely]]
+      senders_[line_index].store(sender, std::memory_order_relaxed);
+    if (session_start_ns > latest_session_ns_.load(std::memory_order_relaxed)) [[unlikely]]
+      start_session(session_start_ns);
+  }
+  [[nodiscard]] std::optional<SourceClockSample> take_sample() noexcept {
+    if (!has_sample_.load(std::memory_order_acquire)) [[likely]]  // Pairs with the store in run_thread.
+      return std::nullopt;
+    const SourceClockSample sample = sample_;
+    has_sample_.store(false, std::memory_order_release);  // Pairs with the load in run_thread.
+    return sample;
   }
 
-  // One other thread calls these.
-  // To each line's last sender. A failure is the same as a lost probe.
-  void send_probes() noexcept;
-  // Of the waiting replies from those senders, the one with the latest session and then the tightest bound.
-  [[nodiscard]] std::optional<SourceClockSample> receive_replies() noexcept;
-
  private:
+  void start_session(std::int64_t session_start_ns) noexcept;
+  void run_thread(const std::stop_token& stop_token) noexcept;
+  // A failure is the same as a lost probe. False if no line has had a sender.
+  bool send_probes() noexcept;
+  // Adds the waiting replies to `samples`, which keeps the tightest of each session.
+  void receive_replies(std::vector<SourceClockSample>& samples) noexcept;
+
   std::uint64_t stream_id_;
   std::array<std::atomic<std::uint64_t>, 2> senders_{};  // The address and the port, or 0.
+  std::atomic<std::int64_t> latest_session_ns_ = 0;
+  std::atomic<bool> has_sample_ = false;  // While it is true, only the polling thread uses sample_.
+  SourceClockSample sample_;
   FileDescriptor socket_;
+  FileDescriptor event_;  // Wakes the thread.
+  std::jthread thread_;   // Last, so that it stops first.
 };
 
 }  // namespace furlong

@@ -17,13 +17,13 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kAdjustmentIntervalNs = 100 * kMillisecondNs;
-constexpr std::int64_t kMaxFollowedStepNs = 100 * kMillisecondNs;  // The default of feed.clock_tolerance.
+constexpr std::int64_t kMaxFollowedStepNs = 100 * kMillisecondNs;  // A larger difference is a step of the wall clock.
 
 // Any user may create a file in a directory such as /dev/shm, and a wrong path must not damage another file.
 bool is_session_file(int descriptor, off_t expected_size) noexcept {
   struct stat status {};
   return descriptor >= 0 && fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_uid == geteuid() &&
-         status.st_nlink == 1 && (status.st_size == 0 || status.st_size == 16 || status.st_size == expected_size);
+         status.st_nlink == 1 && (status.st_size == 0 || status.st_size == expected_size);
 }
 
 }  // namespace
@@ -73,8 +73,7 @@ std::int64_t SessionClock::get_feed_time_ns(std::int64_t time_ns) noexcept {
   return state_.feed_time_ns;
 }
 
-// Publishers would take a step back for a delay, and a step forward for the end of one. So the offset changes no faster
-// than the drift that they allow for.
+// A publisher's bound of this clock allows for drift, and not for a step. So the offset changes no faster than that.
 void SessionClock::adjust_offset(std::int64_t time_ns) noexcept {
   const std::int64_t max_slew_ns =
       (time_ns - std::exchange(adjustment_time_ns_, time_ns)) / kMillisecondNs * max_slew_ppm_;
@@ -84,9 +83,8 @@ void SessionClock::adjust_offset(std::int64_t time_ns) noexcept {
     wall_step_ns_ = 0;
   } else if (is_step(error_ns - wall_step_ns_)) {
     wall_step_ns_ = error_ns;
-    get_logger()->warn(
-        "the wall clock minus the feed time is {} ms; a publisher that starts now needs a clock probe's reply",
-        error_ns / kMillisecondNs);
+    get_logger()->warn("the wall clock minus the feed time is {} ms; the feed time does not follow that step",
+                       error_ns / kMillisecondNs);
   }
   state_.offset_ns += std::clamp(error_ns - wall_step_ns_, -max_slew_ns, max_slew_ns);
 }

@@ -30,8 +30,8 @@ class SessionClock {
  private:
   struct State {
     std::int64_t session_start_ns = 0;
-    std::int64_t offset_ns = 0;     // The feed time minus get_time_ns().
-    std::int64_t feed_time_ns = 0;  // A file of release 0.3.0 ends before it.
+    std::int64_t offset_ns = 0;  // The feed time minus get_time_ns().
+    std::int64_t feed_time_ns = 0;
   };
 
   void adjust_offset(std::int64_t time_ns) noexcept;

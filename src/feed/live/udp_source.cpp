@@ -33,6 +33,7 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
       counters_(counters),
       max_deferral_ns_(cluster.max_age_ns / 4),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
+  if (cluster.feed_clock == FeedClock::kProbed) prober_.emplace(stream_id_);
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
     options.is_coalescing_delay_allowed = false;
@@ -47,13 +48,6 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
 
 void UdpSource::maintain_input() {
   for (Line& line : lines_) line.socket->get_binding().follow_interface();
-}
-
-// Also while the feed is timely, because a later delay is measured from the best round trip.
-std::optional<SourceClockSample> UdpSource::probe_clock() noexcept {
-  const std::optional<SourceClockSample> sample = prober_.receive_replies();
-  prober_.send_probes();
-  return sample;
 }
 
 // The lines take turns of one receive call. A line with a backlog of new data keeps its turn, since the other one then
@@ -111,7 +105,7 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (line.is_blocked) return;
       line.has_new_data = line.has_new_data || is_new;
-      if (is_new) prober_.record_datagram(line_index_, source);
+      if (is_new && prober_) prober_->record_datagram(line_index_, source, datagram.session_start_ns);
       increment_counter(line.datagram_counter);
       if (line.path != nullptr) line.path->record_delivery(1, true);
     } else {

@@ -32,7 +32,9 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
   void maintain_input() override;
-  [[nodiscard]] std::optional<SourceClockSample> probe_clock() noexcept override;
+  [[nodiscard]] std::optional<SourceClockSample> take_clock_sample() noexcept override {
+    return prober_ ? prober_->take_sample() : std::nullopt;
+  }
   void forget_positions() noexcept override { arbiter_.forget_positions(); }
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
@@ -73,7 +75,7 @@ class UdpSource final : public FeedSource {
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   std::int64_t max_deferral_ns_;
-  SenderClockProber prober_{stream_id_};
+  std::optional<SenderClockProber> prober_;  // With FeedClock::kProbed.
   LineArbiter arbiter_;
   std::vector<Line> lines_;
   std::size_t line_index_ = 0;  // Whose turn it is.

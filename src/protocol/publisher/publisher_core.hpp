@@ -1,17 +1,16 @@
 #pragma once
 
 #include "metrics/standby_readiness.hpp"
-#include "protocol/publisher/feed_admission.hpp"
-#include "protocol/publisher/isolation_monitor.hpp"
-#include "protocol/publisher/parallel_session.hpp"
-#include "protocol/publisher/repeated_loss.hpp"
-#include "protocol/publisher/stream_monitor.hpp"
+#include "protocol/failover/isolation_monitor.hpp"
+#include "protocol/failover/standby_state.hpp"
+#include "protocol/failover/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
+#include "protocol/sequencer/feed_admission.hpp"
 
 namespace furlong {
 
 // The publishing thread's state machine: it gives the admitted feed to the segment or to a StandbyState, as its role
-// says, and changes the role.
+// says, and changes the role. find_broken_invariant states its invariants.
 //
 // Its transport is the Port::kWriter socket. As a standby it needs the Receiver's three sockets and regular polls, also
 // between publish calls. While active it needs only the Port::kWriter socket and a poll about once a millisecond;
@@ -24,9 +23,6 @@ class PublisherCore final : private FeedSink {
     std::uint64_t first_sequence = 1;  // Of each feed session.
     bool is_feed_shared = false;       // Every publisher gets the same updates, as from a UDP feed.
     bool is_replay = false;            // The feed is a file or the generator.
-    // The segment is new, or its last writer stopped cleanly. A replay then starts again, unless other hosts show
-    // that the stream did not stop cleanly.
-    bool is_new_run = false;
   };
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
@@ -45,12 +41,12 @@ class PublisherCore final : private FeedSink {
   void request_handover(std::int64_t now_ns, bool is_persistent = false) noexcept;
   // Tells the hosts that the stream ends cleanly. It must be the last call.
   void announce_stop() noexcept;
-  // Starts an empty epoch that makes every publisher, host and reader forget its feed position.
+  // Starts a higher generation, in which every publisher, host and reader forgets its feed position.
+  void start_generation(std::int64_t now_ns) noexcept;
+  // The same, with an empty epoch that tells them at once.
   void reset_feed(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] bool is_active() const noexcept { return role_ >= Role::kActive; }
-  // True while it knows of a stated loss for which the stream has no feed gap.
-  [[nodiscard]] bool has_unpublished_loss() const noexcept;
   // As of the last poll.
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept { return readiness_; }
   [[nodiscard]] bool is_ready() const noexcept { return readiness_ == StandbyReadiness::kReady; }
@@ -67,9 +63,10 @@ class PublisherCore final : private FeedSink {
   void on_hosts_changed(std::int64_t now_ns) noexcept;
   // True while accepted messages wait for a standby to supply the ones before them, which takes at most 50 ms.
   [[nodiscard]] bool is_holding_gap() const noexcept { return role_ == Role::kHoldingGap; }
-  // The feed sequence that a standby's replay must reach before it continues the stream, or 0.
-  [[nodiscard]] std::uint64_t get_resume_sequence() const noexcept { return parallel_session_.get_resume_sequence(); }
+  [[nodiscard]] bool needs_snapshot() const noexcept override;
   [[nodiscard]] const Receiver& get_receiver() const noexcept { return receiver_; }
+  // Between any two calls, it is empty. Otherwise it describes what does not hold.
+  [[nodiscard]] std::string_view find_broken_invariant() const noexcept;
 
  private:
   enum class Role : std::uint8_t {
@@ -77,46 +74,35 @@ class PublisherCore final : private FeedSink {
     kAwaitingFeed,  // A takeover is due, so the segment stays where it is until the feed has reached it.
     kActive,        // The feed goes to the segment.
     kHoldingGap,    // It goes to standby_, while a standby has the chance to continue without the feed gap.
-    kCatchingUp,    // It goes to standby_, because it has updates that may be older than the stream that it replaced.
   };
 
   struct HeldGap {
-    std::uint64_t next_sequence = 0;  // 0 if it holds a restatement, and no gap.
-    std::uint64_t next_index = 0;     // In the retained feed.
+    std::uint64_t next_sequence = 0;
+    std::uint64_t next_index = 0;  // In the retained feed.
   };
 
   void start_session(std::int64_t now_ns) noexcept override;
   void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
-  void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
+  void load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
-  // True if the segment has every admitted update, except during a held gap.
-  [[nodiscard]] bool is_writing_feed() const noexcept { return is_active() && role_ != Role::kCatchingUp; }
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
-  void lower_origin_time(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
-  void write_gap(std::uint64_t next_sequence, const StatedLoss& loss) noexcept;
-  [[nodiscard]] bool ends_with_gap(std::uint64_t next_sequence) const noexcept;  // The segment.
-  void write_deferred_gap() noexcept;
-  void observe_stated_loss(std::int64_t now_ns) noexcept;
+  void write_gap(std::uint64_t next_sequence) noexcept;
   // False if no standby can avoid the gap.
-  [[nodiscard]] bool try_hold_gap(std::int64_t now_ns, std::uint64_t loss_flag = kInLossFlag) noexcept;
-  // A standby that takes over lacks the restatement, so the hosts that have it could not enter that epoch.
-  void hold_restatement_in_handover(const UpdateRun& run) noexcept;
+  [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
-  // Gives its table a feed gap if the feed has reached the session's stated loss, and the table does not cover it.
-  void enforce_stated_loss(std::int64_t now_ns) noexcept;
-  void announce_stated_loss(std::int64_t now_ns) noexcept;  // If the stream lacks it.
 
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void probe_host(std::uint32_t host_index) noexcept;  // Asks its writer for a status.
-  void poll_active(const FeedTimes& times, std::int64_t now_ns) noexcept;
+  void poll_active(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::uint64_t diagnose_feed(std::int64_t now_ns) noexcept;  // One of kFeedFaultFlags, or 0.
+  [[nodiscard]] bool is_feed_late() const noexcept;  // Its delay leaves too little of max_age for the delivery.
   [[nodiscard]] std::uint64_t get_origin_flags(std::int64_t now_ns) const noexcept {
     return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0);
   }
-  // Adopts highest_reset_ms_ if it is new, and forgets the session if that started before it.
-  void follow_reset(std::int64_t now_ns) noexcept;
-  void apply_reset(bool is_state_void, std::int64_t now_ns) noexcept;
+  // Adopts highest_generation_ if it is new, and forgets a state that may precede that reset.
+  void follow_generation(std::int64_t now_ns) noexcept;
   // Replaces an epoch that has just displaced its own.
   void reclaim_stream(std::int64_t now_ns) noexcept;
   // True if its sequenced feed is in a later session than the segment, which no publisher can then continue.
@@ -125,9 +111,13 @@ class PublisherCore final : private FeedSink {
     return !is_private_session(session_id) && session_id > writer_.get_state().feed_session_id;
   }
   void poll_standby(std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool is_below_floor() const noexcept {
+  [[nodiscard]] bool is_feed_behind_segment() const noexcept {
     return !admission_.get_version().may_replace(writer_.get_state().get_version());
   }
+  // True if the segment or another host has an earlier replay, which only a new generation may replace.
+  [[nodiscard]] bool is_replay_interrupted() const noexcept;
+  // When this process first saw the segment's present content.
+  std::int64_t observe_segment(std::int64_t now_ns) noexcept;
   void measure_feed_lag(std::int64_t now_ns) noexcept;
   [[nodiscard]] StandbyStatus get_standby_status(std::int64_t now_ns) const noexcept;
   [[nodiscard]] StandbyReadiness measure_readiness(const StandbyStatus& status, const StreamHealth& health,
@@ -137,10 +127,8 @@ class PublisherCore final : private FeedSink {
   bool try_take_over(std::int64_t now_ns, TakeoverReason reason = TakeoverReason::kSilence) noexcept;
   [[nodiscard]] std::uint64_t get_next_epoch_counter() const noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
-  // is_own_stream: it has been active since the segment's epoch began.
-  void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns,
-                        bool is_own_stream = false) noexcept;
-  void start_epoch(std::int64_t now_ns, bool may_continue = true) noexcept;
+  void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
+  void start_epoch(std::int64_t now_ns) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
   void set_role(Role role) noexcept;
   void set_readiness(StandbyReadiness readiness) noexcept;
@@ -152,36 +140,35 @@ class PublisherCore final : private FeedSink {
   Receiver receiver_;
   StreamMonitor monitor_;
   StandbyState standby_;
-  ParallelSession parallel_session_;
   FeedAdmission admission_;
-  RepeatedLosses repeated_losses_;
-  bool has_had_session_ = false;  // A sequenced one.
-  StatedLoss restatement_loss_;   // The waiting restatements are later than it.
-  // Its handler stated a loss before this session's first message. An earlier session can interrupt an empty one.
-  std::optional<std::uint64_t> empty_loss_session_id_;
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
-  std::uint64_t highest_reset_ms_ = writer_.get_state().times.reset_ms;
+  std::uint64_t highest_generation_ = writer_.get_state().feed_generation;
+  std::uint64_t first_epoch_counter_ = highest_epoch_.counter;  // The first that its segment has had, or 0.
   bool is_replay_;
+  std::optional<std::uint64_t> replay_generation_;     // The highest in which another host has reported a replay.
+  std::pair<Epoch, std::uint64_t> observed_sequence_;  // The segment's, since observation_ns_.
+  std::int64_t observation_ns_ = kNoTimeNs;
   std::int64_t start_ns_ = kNoTimeNs;  // Of the listening.
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
   std::int64_t next_host_probe_ns_ = kNoTimeNs;
-  std::uint32_t probe_round_count_ = 0;  // Remaining. A replay waits for them, to learn its position.
-  std::int64_t handover_start_ns_ = kNoTimeNs;
+  std::uint32_t probe_round_count_ = 0;  // Remaining. A replay waits for them, to learn of an earlier one.
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
-  std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap. Empty if it holds the start of a session.
-  // The segment ends with a feed gap, and gets one more for a series of losses when that ends, or before any update.
-  bool has_deferred_gap_ = false;
+  std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap.
+  bool is_holding_table_ = false;  // That hold includes the start of a session or a snapshot, so it ends with an epoch.
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
-  std::int64_t next_loss_announcement_ns_ = kNoTimeNs;
-  FeedTimes polled_times_;  // At the last poll_active.
+  // At the last poll_active:
+  FeedTimes polled_times_;
+  std::uint64_t polled_call_count_ = 0;
+  std::int64_t poll_ns_ = kNoTimeNs;
+  std::int64_t feed_progress_ns_ = kNoTimeNs;  // The first poll that saw that count.
 
   TakeoverReason takeover_reason_ = TakeoverReason::kSilence;  // Of its last epoch.
   std::uint32_t backoff_level_ = 0;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <optional>
 
 #include "protocol/receiver/reorder_window.hpp"
@@ -17,8 +16,10 @@ inline constexpr std::uint64_t kHighestUnfollowedFlag = 4096;
 //
 // A host that is behind the continuation's first sequence repairs up to it. One that is ahead compares the updates that
 // it has from the old epoch with the new one's, and enters the epoch at its own sequence if they are identical. So its
-// table is always exactly the publisher's. Every other host takes a snapshot, but never one at an earlier feed
-// position.
+// table is always exactly the publisher's. Every other host takes a snapshot.
+//
+// Invariant: the segment's StateVersion never decreases, and an unsequenced session enters it only with an origin time
+// after the segment's last change.
 class EpochTransition {
  public:
   enum class Method : std::uint8_t { kUndecided, kRepair, kSnapshot };
@@ -26,17 +27,16 @@ class EpochTransition {
   EpochTransition(const HostContext& context, SegmentWriter& writer, const ServerDirectory& servers) noexcept;
 
   void begin(const Epoch& epoch) noexcept;
-  // `status` is of the followed epoch. Returns whether it decided the method.
-  bool on_status(const StatusMessage& status, std::int64_t now_ns) noexcept;
+  // `status` and clock_bound are of the followed epoch. Returns whether it decided the method.
+  bool on_status(const StatusMessage& status, const ClockBound& clock_bound, std::int64_t now_ns) noexcept;
   // Asks for a status while the method is undecided.
   void poll(std::int64_t now_ns) noexcept;
   // Leaves the method undecided if the snapshot would be the segment's first of this epoch.
   void require_snapshot() noexcept;
 
-  // The segment's epoch if the followed one's EpochStart may omit an epoch of the missing updates, or else zero.
-  [[nodiscard]] Epoch get_repair_base() const noexcept;
-  // epoch_distance is the repair's DataHeader::publisher_address.
-  void on_repair(const Range& sequences, std::uint32_t epoch_distance) noexcept;
+  // True while only the age of the followed epoch's state keeps the method undecided.
+  [[nodiscard]] bool is_awaiting_origin() const noexcept { return is_awaiting_origin_; }
+
   // For kRepair. Writes or compares the held updates from get_next_sequence() on. False if one differs from the ring's.
   [[nodiscard]] bool reconcile_updates(const ReorderWindow& window) noexcept;
   [[nodiscard]] std::uint64_t get_next_sequence() const noexcept { return next_sequence_; }
@@ -57,32 +57,25 @@ class EpochTransition {
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
-  // A table at `version` may replace the segment's only if it covers this loss.
-  [[nodiscard]] StatedLoss get_required_loss(const StateVersion& version) const noexcept;
-  // True if the followed epoch has reached the segment's feed position at a lower sequence.
-  [[nodiscard]] bool is_ahead_by_restatement(const StatusMessage& status, std::int64_t now_ns) const noexcept;
   // The publisher of the segment's epoch may not hear the followed one, which it can replace.
   void report_unfollowed_epoch() const noexcept;
-  // The epoch that published next_sequence_, for which epoch_start_ gives listed_epoch.
-  [[nodiscard]] Epoch find_omitted_epoch(const Epoch& listed_epoch) noexcept;
   void enter_skipped_epoch() noexcept;
-  [[nodiscard]] bool plan_snapshot(const StatusMessage& status, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool plan_snapshot(const StatusMessage& status, const ClockBound& clock_bound,
+                                   std::int64_t now_ns) noexcept;
 
   HostContext context_;
   SegmentWriter& writer_;
   const ServerDirectory& servers_;
 
   Epoch epoch_;
-  Epoch unfollowed_epoch_;  // The last that this host's publisher ended with kUnfollowedFlag.
   EpochStart epoch_start_;
-  // The updates of each epoch that repairs have named, by its distance from epoch_, oldest first.
-  std::map<std::uint32_t, Range, std::greater<>> omitted_epochs_;
   Method method_ = Method::kUndecided;
   bool can_repair_ = false;
+  bool is_awaiting_origin_ = false;
   std::uint64_t next_sequence_ = 0;
   std::uint64_t entry_sequence_ = 0;  // The first that the segment gets in the followed epoch.
   std::uint64_t minimum_snapshot_sequence_ = 0;
-  std::int64_t first_status_ns_ = kMaxTimeNs;
+  std::int64_t first_status_ns_ = kMaxTimeNs;  // While the method is undecided, the segment has not changed since.
   std::int64_t next_query_ns_ = kNoTimeNs;
 };
 

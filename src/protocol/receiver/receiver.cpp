@@ -74,7 +74,7 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
                      held.update.kind == UpdateKind::kFeedGap ? start.times.first_origin_time_ns : held.origin_time_ns);
       }
     }
-    // A restatement can precede the publisher's first origin time.
+    // A feed gap can precede the publisher's first origin time.
     if (origin_time_ns == kNoTimeNs && window_.find_hole(state.next_sequence) == state.next_sequence) return;
     writer_.continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
                               origin_time_ns);
@@ -93,7 +93,7 @@ void Receiver::finish_transition() noexcept {
 
 StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
   const StreamState& state = writer_.get_state();
-  StatusMessage status = describe_segment(writer_.has_table() ? std::optional(state) : std::nullopt, {epoch_}, now_ns);
+  StatusMessage status = describe_segment(writer_.has_table() ? std::optional(state) : std::nullopt, {epoch_});
   const bool is_fresh = now_ns - (state.origin_time_ns + state.clock_bound.offset_ns) <= context_.config.max_age_ns;
   status.is_fresh = is_fresh ? 1 : 0;
   return status;
@@ -148,7 +148,6 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
       relay_->on_probe(message, now_ns);
     }
   }
-  if (message.type == MessageType::kRepairRequest) witness_repair_.on_request(message);
   if (message.type > MessageType::kSnapshotChunk) return;
 
   if (message.epoch != epoch_) [[unlikely]] {
@@ -162,17 +161,14 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     on_live(DataMessage(message), message.host_index, now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
-  } else if (message.is_from_server) {
+  } else {
     on_repair(DataMessage(message), message.host_index, now_ns);
-  } else if (store_updates(DataMessage(message), now_ns)) {
-    witness_repair_.on_repair();
   }
 }
 
 void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
   // A server that has refused the first hole stays failed, although it repairs later ones.
   if (!refusing_hosts_[host_index] || refused_sequence_ != find_hole()) servers_.on_repair(host_index);
-  if (!is_synchronized_) transition_.on_repair(data.get_range(), data.get_header().publisher_address);
   if (!store_updates(data, now_ns)) return;
   if (is_repairable()) last_recovery_ns_ = now_ns;
   requester_.on_progress(host_index, data.get_range(), now_ns);
@@ -263,9 +259,7 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
   // Half of the window is for the updates that precede the request, and half for those during the transfer.
   const std::uint64_t reachable = std::max(
       highest_live_sequence_ - std::min(highest_live_sequence_, window_.get_capacity() / 2), unrepairable_end_);
-  if (state.epoch != epoch_)
-    return std::max(
-        {reachable, transition_.get_minimum_snapshot_sequence(), source_time_guard_.get_minimum_sequence(epoch_)});
+  if (state.epoch != epoch_) return std::max(reachable, transition_.get_minimum_snapshot_sequence());
   // A snapshot at the host's own sequence would not get it past the hole that it could not repair.
   return std::max(reachable, state.next_sequence + (writer_.has_table() ? 1 : 0));
 }
@@ -281,18 +275,16 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   last_recovery_ns_ = now_ns;
   snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
   if (position.instrument_count != instrument_count) snapshot_requester_.reset();  // The former symbols have moved.
-  if (assembler_.is_complete()) install_snapshot(now_ns);
+  if (assembler_.is_complete()) install_snapshot();
 }
 
-void Receiver::install_snapshot(std::int64_t now_ns) noexcept {
+void Receiver::install_snapshot() noexcept {
   if (!assembler_.verify()) {
     context_.counters[Counter::kSnapshotsRefused].add();
     start_snapshot();
     return;
   }
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  if (!source_time_guard_.accept_snapshot(position, assembler_, highest_live_sequence_, now_ns))
-    return start_snapshot();
   writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
   snapshot_requester_.finish_transfer();
@@ -326,9 +318,10 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   }
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if ((status.flags & kOriginFlag) != 0) servers_.set_root(message.host_index, now_ns);
-  feed_mark_ = feed_mark_.merge(get_local_mark(context_.config, status, now_ns));
+  feed_mark_ = feed_mark_.merge(status.feed_mark);
   // This host's own server repeats the segment, which says nothing about the epoch.
-  if (!is_synchronized_ && message.host_index != context_.host_index && transition_.on_status(status, now_ns)) {
+  if (!is_synchronized_ && message.host_index != context_.host_index &&
+      transition_.on_status(status, prober_.get_estimator().get_bound(now_ns), now_ns)) {
     if (transition_.get_method() == Method::kSnapshot) {
       start_snapshot();
     } else {
@@ -336,10 +329,10 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       if (const ClockBound bound = transition_.convert_clock_bound(now_ns); bound.is_known()) prober_.add_bound(bound);
     }
   }
-  if (is_entering_by(Method::kUndecided) && message.host_index != context_.host_index)
+  if (is_entering_by(Method::kUndecided) && !transition_.is_awaiting_origin() &&
+      message.host_index != context_.host_index)
     conflicts_.on_refused_status(now_ns);
   if (is_synchronized_) write_feed_mark();
-  witness_repair_.on_status(message, now_ns);
   // Earlier, a status that overtook live datagrams would look like a loss. The root also has what its sender has yet
   // to send, and every plain host would ask for that by itself.
   const bool may_be_unsent =
@@ -442,7 +435,7 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
           ? highest_live_sequence_
           : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
   requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, known_end))},
-                          !catch_up_.is_active(), now_ns, transition_.get_repair_base());
+                          !catch_up_.is_active(), now_ns);
   if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
 }
 
@@ -452,7 +445,7 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   const std::uint64_t window_size = context_.config.get_reorder_window_size();
   assembler_.apply_updates(window_, highest_live_sequence_ - std::min(highest_live_sequence_, window_size / 8 * 5));
   if (assembler_.is_complete()) {
-    install_snapshot(now_ns);
+    install_snapshot();
     return finish_batch(now_ns);
   }
   // Repairs have precedence on a saturated link, because a server's ring soon loses an update. Under steady loss they
@@ -490,10 +483,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     writer_.set_flags((writer_.get_state().flags & ~kFeedConflictFlag) | (get_flags(now_ns) & kFeedConflictFlag));
     writer_.commit();
   }
-  if (writer_.get_state().epoch != epoch_) source_time_guard_.poll(now_ns);
   check_paced_repair(now_ns);
-  if (const auto witness = is_synchronized_ ? witness_repair_.poll(now_ns) : std::nullopt)
-    decoder_.permit_witness(*witness);
   // Beyond its window, a host repairs as far as a standby can continue the stream, unless it gains too slowly.
   const bool is_beyond = is_repairable() && highest_live_sequence_ > get_window_end();
   repair_deadline_ns_ = is_beyond ? std::min(repair_deadline_ns_, now_ns + kMaxCatchUpNs) : kMaxTimeNs;
@@ -504,12 +494,12 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     poll_repairs(now_ns);
   } else if (is_entering_by(Method::kUndecided)) {
     transition_.poll(now_ns);
-  } else if (epoch_ != Epoch{} && source_time_guard_.may_request_snapshot(now_ns)) {
+  } else if (epoch_ != Epoch{}) {
     poll_snapshot(now_ns);
   }
   // Age that a queue explains is no reason to probe more often.
-  prober_.poll(epoch_, is_synchronized_, writer_.get_state().origin_time_ns + queue_delay_.get_total_delay_ns(now_ns),
-               now_ns);
+  prober_.poll(epoch_, is_synchronized_ || transition_.is_awaiting_origin(),
+               writer_.get_state().origin_time_ns + queue_delay_.get_total_delay_ns(now_ns), now_ns);
   loss_reporter_.poll(epoch_, servers_.get_root(), highest_live_sequence_,
                       queue_delay_.get_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
   if (relay_) relay_->poll(now_ns);

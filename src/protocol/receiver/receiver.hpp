@@ -15,8 +15,6 @@
 #include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
-#include "protocol/receiver/source_time_guard.hpp"
-#include "protocol/receiver/witness_repair.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
@@ -26,6 +24,8 @@ namespace furlong {
 // Its transport is the Port::kWriter socket. Its input is that socket, Port::kLive and, with multicast, the repair
 // group. While is_recovering(), drain its own socket and the repair group before each poll, so that it asks for nothing
 // that it already has. Otherwise those two need a read only every few tens of microseconds.
+//
+// Invariant: the segment's epoch is at most the followed one, and equals it while is_synchronized().
 class Receiver {
  public:
   // Never goes below the (epoch, sequence) that `writer` found in the segment.
@@ -108,7 +108,7 @@ class Receiver {
   void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
-  void install_snapshot(std::int64_t now_ns) noexcept;
+  void install_snapshot() noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
@@ -141,11 +141,9 @@ class Receiver {
   CatchUpSchedule catch_up_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
-  SourceTimeGuard source_time_guard_{writer_};
   EpochTransition transition_;
   RelayLease relay_lease_;
   std::optional<Relay> relay_;
-  WitnessRepair witness_repair_{context_, writer_};
 
   Epoch epoch_;
   bool is_synchronized_ = false;

@@ -123,7 +123,7 @@ bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now
 }
 
 void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected,
-                             bool may_displace_live_data, std::int64_t now_ns, const Epoch& base_epoch) noexcept {
+                             bool may_displace_live_data, std::int64_t now_ns) noexcept {
   if (expected.is_empty() || servers_.get_servers().empty()) {
     finish_transfer();
     return;
@@ -135,7 +135,6 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
     server_index_ = servers_.select_server(now_ns);
   }
   Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kWireRecordSize};
-  transfer.message.base.epoch = base_epoch;
   if (is_paced()) {
     const std::uint64_t missing_size = transfer.get_missing_size(expected);
     if (may_displace_live_data) window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);

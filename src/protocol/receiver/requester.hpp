@@ -43,9 +43,8 @@ class Requester {
   }
 
   // Requests the holes that `held` leaves in `expected`, whose end must not decrease between resets.
-  // A nonzero base_epoch is EpochTransition::get_repair_base().
   void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, bool may_displace_live_data,
-                    std::int64_t now_ns, const Epoch& base_epoch = {}) noexcept;
+                    std::int64_t now_ns) noexcept;
   void poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
                      std::int64_t now_ns) noexcept;
 

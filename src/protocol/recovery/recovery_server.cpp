@@ -62,7 +62,7 @@ void RecoveryServer::on_datagrams(const DatagramBatch& batch, const Endpoint& so
 void RecoveryServer::on_message(const Message& message, std::int64_t now_ns) noexcept {
   segment_.highest.epoch = std::max(segment_.highest.epoch, message.epoch);
   if (message.type == MessageType::kProbe) {
-    segment_.highest.reset_ms = std::max(segment_.highest.reset_ms, message.read<ProbeMessage>().reset_ms);
+    segment_.highest.generation = std::max(segment_.highest.generation, message.read<ProbeMessage>().feed_generation);
     refresh_head();
     answer_probe(context_, message, segment_.head, segment_.highest, now_ns);
   } else if (message.type == MessageType::kRepairRequest || message.type == MessageType::kSnapshotRequest) {
@@ -99,7 +99,7 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
     }
     refresh_head();
     if (segment_.view && segment_.head) repairs_.get_history().copy_oldest_updates(*segment_.view, *segment_.head);
-    announce_to_publishers(context_, segment_.head, segment_.highest, false, now_ns);
+    announce_to_publishers(context_, segment_.head, segment_.highest, false);
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
   // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.

@@ -12,13 +12,11 @@ void RepairHistory::copy_oldest_updates(const SegmentView& view, const StreamSta
   const auto get_position = [&](std::uint64_t age) { return head.ring_position - std::min(head.ring_position, age); };
   const std::uint64_t begin = std::max({next_position_, head.install_ring_position, get_position(ring_slots)});
   next_position_ = get_position(ring_slots / 4 * 3);
-  epochs_.remove_old_epochs(head, ring_slots + entries_.get_size());
   Record record;
   for (std::uint64_t position = begin; position < next_position_; ++position) {
     if (!view.read_record(position, record)) return;
     const std::uint64_t record_count = head.ring_position - position;
     if (head.next_sequence - record.sequence > record_count - record_count / kMaxRecordsPerControlRecord) return;
-    epochs_.add_record(record);
     if (is_control(record.update.kind)) continue;
     if (record.sequence != sequences_.end) sequences_.begin = first_sequence_ = record.sequence;
     sequences_.end = record.sequence + 1;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "os/page_population.hpp"
-#include "protocol/recovery/epoch_history.hpp"
 #include "segment/segment_view.hpp"
 #include "wire/range_set.hpp"
 
@@ -22,10 +21,7 @@ class RepairHistory {
   void clear() noexcept {
     sequences_ = {};
     next_position_ = 0;
-    epochs_.clear();
   }
-  // It includes the epochs of the copies.
-  [[nodiscard]] EpochHistory& get_epochs() noexcept { return epochs_; }
   // Call it several times in each quarter of a lap.
   void copy_oldest_updates(const SegmentView& view, const StreamState& head) noexcept;
   [[nodiscard]] const Entry* find_entry(std::uint64_t sequence) const noexcept {
@@ -35,7 +31,6 @@ class RepairHistory {
 
  private:
   UninitializedArray<Entry> entries_;
-  EpochHistory epochs_;
   Range sequences_;
   std::uint64_t first_sequence_ = 0;  // Has index 0, so that short runs reuse the same pages.
   std::uint64_t next_position_ = 0;

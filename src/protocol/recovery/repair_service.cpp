@@ -30,8 +30,6 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
     next_pending_times_ns_[host_index] = now_ns + pending_interval_ns_;
     output_.send_status(host_index, {StatusReason::kPending});
   }
-  if (request.base.epoch != Epoch{} && first_sequence < head.epoch_start.get_first_sequence())
-    history_.get_epochs().scan_ring(view, head, view.find_ring_position(head, first_sequence).value_or(0));
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + window_size_};
   requested_end_ = std::max(requested_end_, request.ranges[request.range_count - 1].end);
@@ -45,10 +43,7 @@ bool RepairService::send_repair(const SegmentView& view, const StreamState& head
       output_.find_job(scheduler_, head.next_sequence, encoder.get_max_update_count(), credit_size_, now_ns);
   if (!job) return false;
 
-  const EpochHistory::Run run = history_.get_epochs().find_run(head, job->range.begin);
-  job->range.end = std::min(job->range.end, run.end_sequence);
-  encoder.begin_data(MessageType::kRepair, head.epoch,
-                     run.omitted_epoch == Epoch{} ? 0 : get_epoch_distance(run.omitted_epoch, head.epoch));
+  encoder.begin_data(MessageType::kRepair, head.epoch);
   std::uint64_t sequence = job->range.begin;
   for (; sequence != job->range.end && !encoder.is_full(); ++sequence) {
     const RepairHistory::Entry* const entry = find_copy(head, sequence);

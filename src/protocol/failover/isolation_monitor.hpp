@@ -1,14 +1,15 @@
 #pragma once
 
+#include "protocol/failover/election.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
-#include "protocol/publisher/election.hpp"
 #include "protocol/receiver/epoch_transition.hpp"
 
 namespace furlong {
 
 // Tracks whether other hosts follow an active publisher. If two epochs meet after a partition, it lets the one with
 // followers win: that publisher continues its stream in a still higher epoch, which costs its hosts no gap.
+// Invariant: it requests a reclaim only for the epoch that this publisher was lately active in.
 class IsolationMonitor {
  public:
   explicit IsolationMonitor(const HostContext& context) noexcept : context_(context) {}

@@ -1,4 +1,4 @@
-#include "protocol/publisher/stream_comparator.hpp"
+#include "protocol/failover/stream_comparator.hpp"
 
 #include <utility>
 
@@ -14,14 +14,9 @@ std::uint64_t find_common_end(const EpochStart& start, const Epoch& ancestor) no
   std::uint64_t end = UINT64_MAX;
   for (const auto& [previous_epoch, first_sequence] : start.continuations) {
     end = std::min(end, first_sequence);
-    if (previous_epoch.incarnation == ancestor.incarnation) return end;
+    if (previous_epoch == ancestor) return end;
   }
   return 0;
-}
-
-bool defines_other_symbol(const Update& update, std::span<const InstrumentState> entries) noexcept {
-  return update.kind == UpdateKind::kDefinition &&
-         (update.instrument_id >= entries.size() || entries[update.instrument_id].symbol != update.symbol);
 }
 
 }  // namespace
@@ -59,14 +54,14 @@ void StreamComparator::confirm_moved_symbol(const StateTable& table) noexcept {
   needs_symbol_check_ = true;
 }
 
-void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
-                                       std::span<const InstrumentState> own_entries) noexcept {
+void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
+                                       std::uint64_t min_count) noexcept {
   const StreamState& segment = writer.get_state();
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
   if (const Epoch epoch = std::exchange(epoch_, segment.epoch); epoch != segment.epoch && is_new_table) {
     if (is_diverged_ || find_common_end(segment.epoch_start, epoch) <= match_sequence_) match_sequence_ = kNoMatch;
-    is_diverged_ = is_omission_ = has_other_details_ = false;
+    is_diverged_ = has_other_details_ = false;
     difference_end_ = matched_end_ = 0;
     moved_symbol_.reset();
   }
@@ -91,12 +86,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       return skip_uncompared_records(writer);
     }
     const Update& update = record.update;
-    if (update.reserved == kRestatementStep) [[unlikely]] {
-      has_skipped_updates_ = true;
-      ++restatement_count_;
-      needs_symbol_check_ = needs_symbol_check_ || defines_other_symbol(update, own_entries);
-    }
-    if (is_control(update.kind) || update.reserved == kRestatementStep) continue;
+    if (is_control(update.kind)) continue;
     if (update.kind == UpdateKind::kFeedGap) [[unlikely]] {
       position_ = {position_.session_id, update.feed_gap.next_sequence};
       index = kNoIndex;
@@ -115,12 +105,10 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     }
     position_ = {position_.session_id, is_partial ? sequence : sequence + 1, is_partial ? earlier_count + 1 : 0};
     if (index == kNoIndex) continue;
-    while (index != end_index && feed.get_entry(index).is_restated()) ++index;
     if (index != end_index && feed.get_entry(index).feed_sequence == sequence) [[likely]] {
       const Update& own = feed.get_entry(index++).update;
       const bool is_same = has_same_content(update, own);
       is_diverged_ = !is_same || is_partial != (own.reserved != 0);
-      is_omission_ = !is_same && update.kind == UpdateKind::kInvalidation;
       ++matched_end_;
       if (own.kind == UpdateKind::kInvalidation) continue;
       if (is_same) match_sequence_ = std::min(match_sequence_, record.sequence);
@@ -154,7 +142,7 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     return std::ranges::any_of(std::views::iota(first_index, feed.get_indexes().end), [&](std::uint64_t index) {
       const RetainedFeed::Entry& entry = feed.get_entry(index);
       return entry.update.kind == UpdateKind::kDefinition && entry.update.instrument_id == instrument_id &&
-             !entry.is_restated() && (entry.update.flags & ignored_flags) == 0;
+             (entry.update.flags & ignored_flags) == 0;
     });
   };
   writer.flush_table();

@@ -4,12 +4,12 @@
 #include <ranges>
 
 #include "os/page_population.hpp"
-#include "protocol/publisher/feed_sink.hpp"
+#include "protocol/sequencer/feed_sink.hpp"
 #include "wire/range_set.hpp"
 
 namespace furlong {
 
-// The newest updates of a publisher's own feed since its last gap, restatements included. Indexes only rise.
+// The newest updates of a publisher's own feed since its last gap. Indexes only rise.
 class RetainedFeed {
  public:
   // A store that misses the cache holds up the feed handler's own stores.
@@ -18,8 +18,6 @@ class RetainedFeed {
   // Its update's reserved field is its UpdateRun::Numbering.
   struct Entry : TimedUpdate {
     std::uint64_t feed_sequence = 0;
-
-    [[nodiscard]] bool is_restated() const noexcept { return update.reserved == kRestatementStep; }
   };
 
   // `capacity` is a power of two. Without should_populate, the first pass over the buffer stalls at each huge page.
@@ -62,23 +60,6 @@ class RetainedFeed {
     const std::uint64_t begin = get_indexes().begin;
     return {begin == first_index_ ? first_sequence_ : get_entry(begin).feed_sequence + 1, next_sequence_};
   }
-  [[nodiscard]] bool has_refresh() const noexcept {
-    return std::ranges::any_of(std::views::iota(get_indexes().begin, end_index_), [&](std::uint64_t index) {
-      return (get_entry(index).update.flags & kRefreshFlag) != 0;
-    });
-  }
-
-  // Replaces the restatements before the message next_sequence by placeholders. Returns whether there were any.
-  bool cancel_restatements(std::uint64_t next_sequence) noexcept {
-    const std::uint64_t first_index = find_index({0, next_sequence}).value_or(end_index_);
-    std::uint64_t index = first_index;
-    for (; index != end_index_ && get_entry(index).is_restated(); ++index) {
-      Update& update = entries_[index & (capacity_ - 1)].update;
-      update = make_invalidation(update.instrument_id, 0, 0);
-      update.reserved = kRestatementStep;
-    }
-    return index != first_index;
-  }
 
   // The first entry that a state at `position` lacks. Empty unless it has every update from there to its end.
   [[nodiscard]] std::optional<std::uint64_t> find_index(const FeedPosition& position) const noexcept {
@@ -95,9 +76,8 @@ class RetainedFeed {
       const auto indexes = std::views::iota(get_indexes().begin, end_index_);
       index = get_indexes().begin + (std::ranges::partition_point(indexes, is_before) - indexes.begin());
     }
-    for (std::uint64_t count = position.partial_update_count; count != 0; ++index) {
+    for (const std::uint64_t end = index + position.partial_update_count; index != end; ++index) {
       if (index == end_index_ || get_entry(index).update.reserved == 0) return std::nullopt;
-      if (!get_entry(index).is_restated()) --count;
     }
     return index;
   }

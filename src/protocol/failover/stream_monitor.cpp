@@ -1,4 +1,4 @@
-#include "protocol/publisher/stream_monitor.hpp"
+#include "protocol/failover/stream_monitor.hpp"
 
 namespace furlong {
 namespace {
@@ -8,7 +8,6 @@ constexpr std::size_t kMaxQuorumSize = 32;                          // Limits th
 constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
 // Of a witness probe from a standby that has seen no epoch advance since its start.
 constexpr std::uint64_t kRestartedStandbyNonce = 1;
-constexpr std::int64_t kHandoverRepairTimeoutNs = 10 * kMillisecondNs;
 
 }  // namespace
 
@@ -45,7 +44,6 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_) {
       first_handover_request_ns_ = now_ns;
-      handover_sequence_ = status.next_sequence;
     }
     held_gap_position_ = (status.flags & kInLossFlag) != 0 ? std::optional(status.feed_position) : std::nullopt;
   } else if (is_origin) {
@@ -63,7 +61,7 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
                                     std::int64_t now_ns) noexcept {
   const bool is_first_report = stream_.header.epoch != epoch_;
   const bool is_ahead = status.next_sequence > stream_.next_sequence || status.origin_time_ns > stream_.origin_time_ns;
-  if (is_first_report || (is_ahead && status.complete_from != stream_.complete_from)) gap_report_ns_ = now_ns;
+  if (is_first_report || (is_ahead && status.coverage != stream_.coverage)) gap_report_ns_ = now_ns;
   if (is_first_report || is_ahead) stream_ = status;
   if (!is_first_report && is_ahead) health_.has_advanced = true;
   if (silence_.on_progress(status, own)) {
@@ -80,30 +78,28 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
   const FeedPosition& position = own.feed_position;
   if (stream_.feed_position.session_id != position.session_id) {  // The feed sequences of two sessions have no order.
-    return own.complete_from != 0 ? Completeness::kLess : Completeness::kSame;
+    const bool has_gap = own.coverage.complete_from != 0 && !is_private_session(position.session_id);
+    return has_gap ? Completeness::kLess : Completeness::kSame;
   }
-  if (own.complete_from > stream_.complete_from) return Completeness::kLess;
-  if (stream_.header.epoch != epoch_) return Completeness::kSame;
+  if (own.coverage > stream_.coverage) return Completeness::kLess;
+  if (stream_.header.epoch != epoch_ || own.coverage == stream_.coverage) return Completeness::kSame;
   // Until its own feed has passed the stream's gap, it may turn out to have the same one. A quiet feed stays at
   // the gap's end, and then only the time shows that its handler has no refused call there.
+  const std::uint64_t gap_end = stream_.coverage.complete_from;
   const bool is_quiet_at_gap =
-      position.next_sequence == stream_.complete_from && own.feed_arrival_ns - gap_report_ns_ > election_timeout_ns_;
-  const bool has_passed_gap = position.next_sequence > stream_.complete_from || is_quiet_at_gap;
-  const bool is_more_complete = own.complete_from < stream_.complete_from ? has_passed_gap : own.has_unpublished_fields;
-  return is_more_complete && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
+      position.next_sequence == gap_end && own.feed_arrival_ns - gap_report_ns_ > election_timeout_ns_;
+  const bool has_passed_gap = position.next_sequence > gap_end || is_quiet_at_gap;
+  return has_passed_gap && own.can_supply_state && has_server() ? Completeness::kMore : Completeness::kSame;
 }
 
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   const bool is_late = own.excess_delay_ns > context_.config.max_age_ns && !health_.is_feed_late;
   if (now_ns - handover_request_ns_ >= election_timeout_ns_ || own.is_lagging || is_late) return false;
   const auto& gap = held_gap_position_;  // A standby that is ahead of it cannot enter the epoch during the hold.
-  const bool has_no_gap = gap && is_earlier(*gap, own.feed_position) && own.complete_from <= gap->next_sequence;
+  const bool has_no_gap =
+      gap && is_earlier(*gap, own.feed_position) && own.coverage.complete_from <= gap->next_sequence;
   const bool can_serve_hosts = receiver_.is_synchronized() && !health_.is_server_down && !health_.is_multicast_down;
-  // The updates before the request may include a restatement, which its own feed lacks.
-  const bool is_awaiting_stream = now_ns - first_handover_request_ns_ < kHandoverRepairTimeoutNs &&
-                                  receiver_.describe_stream(now_ns).next_sequence < handover_sequence_;
-  return (gap ? has_no_gap : can_serve_hosts && !is_awaiting_stream) &&
-         compare_completeness(own) != Completeness::kLess;
+  return (gap ? has_no_gap : can_serve_hosts) && compare_completeness(own) != Completeness::kLess;
 }
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
@@ -115,7 +111,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
     const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
     silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
     // A private session has heartbeats of its own, and its takeover costs a feed gap.
-    if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_below_floor &&
+    if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_feed_behind_segment &&
         !is_private_session(own.feed_position.session_id))
       silence_.raise_stall(timeout_ns / 2);
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);

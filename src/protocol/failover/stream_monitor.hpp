@@ -3,15 +3,16 @@
 #include <bitset>
 #include <optional>
 
+#include "protocol/failover/election.hpp"
+#include "protocol/failover/multicast_prober.hpp"
+#include "protocol/failover/stall_detector.hpp"
 #include "protocol/host_context.hpp"
-#include "protocol/publisher/election.hpp"
-#include "protocol/publisher/multicast_prober.hpp"
-#include "protocol/publisher/stall_detector.hpp"
 #include "protocol/receiver/receiver.hpp"
 
 namespace furlong {
 
 // Measures the stream for the election, from a standby's own segment and from what other hosts report of theirs.
+// Invariant: each stall counts only time in which this process ran and its own feed was live, in the followed epoch.
 class StreamMonitor {
  public:
   StreamMonitor(const HostContext& context, const Receiver& receiver) noexcept
@@ -42,7 +43,7 @@ class StreamMonitor {
 
   Epoch epoch_;
   StatusMessage stream_;                    // The most advanced report of the newest epoch that has had one.
-  std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its complete_from.
+  std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its coverage.
   StreamHealth health_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.
@@ -59,7 +60,6 @@ class StreamMonitor {
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
-  std::uint64_t handover_sequence_ = 0;            // The stream's next sequence at the first request.
   std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
 
   std::bitset<ClusterConfig::kMaxHostCount> witnesses_;  // The hosts that have answered since the failure began.

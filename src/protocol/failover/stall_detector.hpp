@@ -12,13 +12,12 @@ struct StandbyStatus {
   FeedPosition feed_position;
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
   std::int64_t excess_delay_ns = 0;
-  std::uint64_t complete_from = 0;      // Of the epoch that it would start.
+  FeedCoverage coverage;                // Of the epoch that it would start.
   bool is_feed_live = false;            // It has lately had a message or a heartbeat, and has no conflict.
   bool can_continue = false;            // That epoch would cost readers no gap.
-  bool is_below_floor = false;          // Its feed has yet to reach the position of its host's segment.
+  bool is_feed_behind_segment = false;  // Its feed has yet to reach the position of its host's segment.
   bool is_lagging = false;              // Its feed trails the stream by more than a moment.
   bool can_supply_state = true;         // Its epoch would be fresh, or let a timely standby copy its table.
-  bool has_unpublished_fields = false;  // That epoch would have more valid fields, at an equal complete_from.
 };
 
 // Measures how long ago the stream was where a standby's own feed is now.
@@ -73,7 +72,7 @@ class StallDetector {
   void add_time(std::int64_t duration_ns, const StandbyStatus& own, std::int64_t min_span_ns) noexcept {
     if (stall_ns_) {
       *stall_ns_ += duration_ns;
-    } else if (own.is_below_floor) {
+    } else if (own.is_feed_behind_segment) {
       restart(own);
     } else if (stream_position_ && is_earlier(*stream_position_, own.feed_position)) {
       stall_ns_ = 0;

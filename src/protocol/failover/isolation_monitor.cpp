@@ -1,4 +1,4 @@
-#include "protocol/publisher/isolation_monitor.hpp"
+#include "protocol/failover/isolation_monitor.hpp"
 
 #include "protocol/status_message.hpp"
 
@@ -15,7 +15,7 @@ void IsolationMonitor::on_status(const Message& message, const StreamState& segm
   const bool is_contact_restored = has_lost_contact(now_ns) && message.epoch == segment.epoch;
   if (is_contact_restored) isolation_end_ns_ = now_ns + election_timeout_ns_;
   if (is_contact_restored || !has_lost_contact(now_ns)) contact_ns_ = now_ns;
-  if ((segment.flags & kOriginFlag) != 0) own_epoch_ = segment.epoch;  // A late message can have started another.
+  if ((segment.flags & kOriginFlag) != 0) own_epoch_ = segment.epoch;  // A new generation can have started another.
   if (segment.epoch != own_epoch_ || now_ns - poll_ns_ > election_timeout_ns_) return;
   const auto status = message.read<StatusMessage>();
   if (message.epoch == own_epoch_) {

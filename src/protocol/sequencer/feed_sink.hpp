@@ -11,9 +11,8 @@ namespace furlong {
 struct UpdateRun {
   // The values are feed steps.
   enum class Numbering : std::uint16_t {
-    kOneEach = 0,                  // Each update is the last of a message, from first_sequence on.
-    kPartial = kPartialStep,       // They belong to the message first_sequence, which has more.
-    kRestated = kRestatementStep,  // They precede that message.
+    kOneEach = 0,             // Each update is the last of a message, from first_sequence on.
+    kPartial = kPartialStep,  // They belong to the message first_sequence, which has more.
   };
 
   std::uint64_t first_sequence = 0;
@@ -21,11 +20,10 @@ struct UpdateRun {
   std::span<const Update> updates;
 };
 
+// On this host's clock. Neither decreases in a session.
 struct FeedTimes {
-  std::int64_t arrival_ns = kNoTimeNs;
-  // The arrival less the feed's excess delay. In a session, it decreases only at a message that is older than the
-  // untimed heartbeat before it.
-  std::int64_t origin_ns = kNoTimeNs;
+  std::int64_t arrival_ns = kNoTimeNs;  // Of the last message or heartbeat.
+  std::int64_t origin_ns = kNoTimeNs;   // The state was current at this time. It is at most arrival_ns.
 };
 
 // Takes an admitted feed: each message once and in order, with every discontinuity explicit.
@@ -37,11 +35,11 @@ class FeedSink {
   virtual void start_session(std::int64_t now_ns) noexcept = 0;
   // Messages before next_sequence, or a call for it, are missing. Another publisher may have them.
   virtual void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept = 0;
-  // The handler has lost updates at an unknown position before next_sequence, so no other publisher can supply them.
-  virtual void apply_stated_loss(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
-    apply_gap(next_sequence, now_ns);
-  }
   virtual void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept = 0;
+  // True if its table has a feed gap that no snapshot has followed.
+  [[nodiscard]] virtual bool needs_snapshot() const noexcept = 0;
+  // Replaces such a table by `updates`, which are not validated, and are exact at FeedAdmission::get_position.
+  virtual void load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept = 0;
   // Ends each call, also one without updates: the state is exact as of next_sequence and times.origin_ns.
   virtual void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept = 0;
 };

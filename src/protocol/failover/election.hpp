@@ -27,7 +27,7 @@ struct StreamHealth {
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   bool has_epoch = false;                   // Some host has reported its state in the followed one.
   bool has_advanced = false;                // Any epoch has, since this process started.
-  bool are_all_restarted = false;           // Every publisher is a standby for which none has.
+  bool are_all_restarted = false;           // Every publisher has restarted, and none has seen an epoch advance.
   bool is_feed_late = false;                // Its publisher says that its own feed causes the staleness.
   bool has_quorum = false;                  // Its server runs, and most hosts have answered it during this failure.
   bool is_isolated = false;                 // None has, and its own feed has stopped too.
@@ -43,7 +43,7 @@ enum class Completeness : std::uint8_t { kLess, kSame, kMore };
 struct Candidate {
   Completeness completeness = Completeness::kSame;
   bool can_continue = false;      // Its epoch would cost readers no gap.
-  bool is_backlog_full = false;   // That would not hold after two more backoff levels.
+  bool is_backlog_full = false;   // The backlog exceeds 1/8 of the limit for a continuation.
   bool is_in_epoch = false;       // Its host has entered the highest epoch that it has heard of.
   bool has_missed_epoch = false;  // It does not even follow that one.
   bool is_first_publisher = false;

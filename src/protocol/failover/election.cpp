@@ -1,4 +1,4 @@
-#include "protocol/publisher/election.hpp"
+#include "protocol/failover/election.hpp"
 
 #include <array>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/publisher/retained_feed.hpp"
+#include "protocol/failover/retained_feed.hpp"
 #include "protocol/state_table.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -22,12 +22,13 @@ namespace furlong {
 
 // Compares one session of a standby's own feed with the stream in its host's segment, whichever of them is ahead. The
 // segment must have a table in that session.
+//
+// Invariant: unless is_diverged(), each record before ring_position_ matched the feed's, was skipped, or precedes the
+// feed.
 class StreamComparator {
  public:
   // Compares every update that both have and that it has not seen, if the ring has at least min_count new records.
-  // A restated definition that own_entries lacks sets needs_symbol_check.
-  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
-                       std::span<const InstrumentState> own_entries = {}) noexcept;
+  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
   // False if the distance between the two would leave the result of compare_symbols open.
   [[nodiscard]] bool can_compare_symbols(const RetainedFeed& feed, const SegmentWriter& writer) const noexcept {
     return feed.find_index(position_) && writer.has_same_symbols_since(ring_position_);
@@ -47,35 +48,29 @@ class StreamComparator {
 
   // The two feed handlers normalize differently, so neither may continue the other's table.
   [[nodiscard]] bool is_diverged() const noexcept { return is_diverged_ || position_.next_sequence < difference_end_; }
-  // The difference is an update below `sequence` that only the stream lacks, which says nothing about the ids.
-  [[nodiscard]] bool has_omission_before(std::uint64_t sequence) const noexcept {
-    return is_diverged_ && is_omission_ && position_.next_sequence <= sequence;
-  }
   // Only the source times or flags differ, which costs a snapshot on the hosts that are ahead of a takeover.
   [[nodiscard]] bool has_other_details() const noexcept { return has_other_details_; }
   // An update or a symbol has shown that both give an instrument the same id.
   [[nodiscard]] bool has_match() const noexcept { return match_sequence_ != kNoMatch; }
   // Equals the segment's next_sequence only if it has compared every update since the table was empty.
   [[nodiscard]] std::uint64_t get_matched_end() const noexcept { return matched_end_; }
-  // The stream has had updates that it could not compare: restated ones, or those before a snapshot or a lap of the
-  // ring.
+  // The stream has had updates that it could not compare: those before a snapshot or a lap of the ring.
   [[nodiscard]] bool has_skipped_updates() const noexcept { return has_skipped_updates_; }
   void clear_skipped_updates() noexcept { has_skipped_updates_ = false; }
   // It has skipped records that may have definitions, and compare_symbols has had no result since.
   [[nodiscard]] bool needs_symbol_check() const noexcept { return needs_symbol_check_; }
-  [[nodiscard]] std::uint64_t get_restatement_count() const noexcept { return restatement_count_; }  // Of the stream.
+  // For symbols that the feed's table has from a snapshot, and not from a message.
+  void require_symbol_check() noexcept { needs_symbol_check_ = true; }
 
  private:
   static constexpr std::uint64_t kNoMatch = UINT64_MAX;
 
   void skip_uncompared_records(const SegmentWriter& writer) noexcept;
 
-  std::uint64_t restatement_count_ = 0;
   std::uint64_t checked_instrument_count_ = 0;  // The segment's, at the last result of compare_symbols.
   bool has_skipped_updates_ = false;
   bool needs_symbol_check_ = false;
   bool is_diverged_ = false;
-  bool is_omission_ = false;
   std::optional<std::pair<Symbol, std::uint32_t>> moved_symbol_;  // With the stream's id.
   std::uint64_t difference_end_ = 0;                              // A feed sequence.
   std::uint64_t matched_end_ = 0;

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "protocol/cluster_config.hpp"
+#include "protocol/failover/stream_comparator.hpp"
+#include "wire/wire.hpp"
+
+namespace furlong {
+
+// The bound of an active publisher's host on its own clock.
+inline constexpr ClockBound kOwnClockBound{0, kMaxTimeNs, kMaxTimeNs};
+
+// What a standby has of the upstream feed. Its epoch can start in two ways: as a continuation of its host's segment,
+// from the retained updates, or from a table of its own.
+//
+// Invariant: the table is one base (an empty table, a handler's snapshot or a copy of the segment's) plus the feed's
+// later messages and gaps. With the pending retained updates it is at get_feed_position(). Tables are never merged.
+class StandbyState {
+ public:
+  // is_feed_shared: every publisher gets the same updates, so equal positions prove equal ids.
+  StandbyState(const ClusterConfig& config, SegmentWriter& writer, std::uint64_t first_sequence, bool is_feed_shared);
+
+  void start_session(const StateVersion& version) noexcept;
+  void adopt_generation(std::uint64_t generation) noexcept { generation_ = generation; }
+  void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
+    if (get_pending_count() + run.updates.size() > retained_.get_capacity()) [[unlikely]]
+      return apply_overflowing_run(run, origin_time_ns);
+    retained_.append(run, origin_time_ns);
+    if (!is_feed_shared_ && get_pending_count() >= kTableBatchSize && !is_catching_up())
+      advance_table(run.updates.size());
+  }
+  // With a shared feed it is called only while idle, since the table would take a third of a burst's time. Returns
+  // whether it did any work.
+  bool advance_table(std::uint64_t extra_count = 0) noexcept {
+    if (get_pending_count() < kTableBatchSize) return false;
+    replay_updates(kTableBatchSize + extra_count);
+    return true;
+  }
+  // It also ends the retained feed.
+  void apply_gap(std::uint64_t next_sequence) noexcept;
+  // `updates` are not validated, and are exact before the message next_sequence.
+  void load_snapshot(std::uint64_t next_sequence, std::span<const Update> updates) noexcept;
+  // For a publisher that stops writing: the segment's table is its own state.
+  void restart_from_segment() noexcept;
+
+  // Does nothing for fewer than min_count new records.
+  void compare_with_stream(std::uint64_t min_count) noexcept;
+  // Compares the symbols and copies the segment's table, where that is needed. False if it read no whole table.
+  bool reconcile_tables() noexcept;
+  [[nodiscard]] const StreamComparator& get_comparator() const noexcept { return comparator_; }
+
+  StateTable& apply_pending_updates() noexcept;  // Returns its own table.
+  [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
+  // That of a stream with all of its updates.
+  [[nodiscard]] FeedPosition get_feed_position() const noexcept {
+    return {table_.get_position().feed_session_id, retained_.get_sequences().end};
+  }
+  [[nodiscard]] const FeedCoverage& get_table_coverage() const noexcept { return table_.get_position().coverage; }
+  // Of the best epoch that it could start, once its feed has reached the segment.
+  [[nodiscard]] FeedCoverage get_coverage() const noexcept;
+
+  // True if the segment is of its session, and is known to have the same ids.
+  [[nodiscard]] bool is_segment_verified() const noexcept;
+  // The first retained update that the segment lacks, if they continue it, no state is lost that way, and the sender
+  // could read them all from the ring.
+  [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
+  [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
+  // Appends the retained updates with `indexes` to the segment.
+  void write_retained(const Range& indexes) noexcept;
+  // Installs its table as the start of `epoch`.
+  void install_table(const Epoch& epoch, std::uint64_t flags) noexcept;
+
+ private:
+  // The table overlaps cache misses only within a call (journal/linked-standby.md).
+  static constexpr std::uint64_t kTableBatchSize = 128;
+
+  // The retained updates that the table lacks.
+  [[nodiscard]] std::uint64_t get_pending_count() const noexcept { return retained_.get_indexes().end - table_index_; }
+  // The table is a quarter of a standby's work, so it waits while feed and stream are far apart.
+  [[nodiscard]] bool is_catching_up() const noexcept;
+  void replay_updates(std::uint64_t max_count) noexcept;
+  void skip_by_copying() noexcept;
+  // For updates that would overwrite pending ones.
+  void apply_overflowing_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
+  // An empty table of the session, with a feed gap before the message next_sequence.
+  void clear_table(std::uint64_t next_sequence) noexcept;
+  [[nodiscard]] bool is_segment_in_session() const noexcept;
+  [[nodiscard]] bool is_segment_usable() const noexcept {
+    return is_segment_in_session() && !comparator_.is_diverged();
+  }
+  // The first retained update that the segment lacks, if they continue it and its table is at least as complete.
+  [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept;
+  void copy_table(std::uint64_t next_index) noexcept;
+  // A matching update proves only that its own instrument has the same id.
+  [[nodiscard]] bool has_skipped_symbols() const noexcept {
+    return !is_feed_shared_ && comparator_.needs_symbol_check();
+  }
+  void check_skipped_symbols() noexcept;
+  void on_divergence() noexcept;
+
+  const ClusterConfig& config_;
+  SegmentWriter& writer_;
+  StateTable table_;
+  RetainedFeed retained_;
+  std::uint64_t table_index_ = 0;                  // The first retained update that the table lacks.
+  std::array<Update, 2 * kTableBatchSize> batch_;  // Scratch space for the table's input.
+  StreamComparator comparator_;
+  std::uint64_t first_sequence_;
+  std::uint64_t max_write_count_;
+  bool is_feed_shared_;
+  std::uint64_t generation_ = 0;
+  // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
+  std::uint64_t refusal_sequence_ = 0;
+  std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
+  bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.
+};
+
+}  // namespace furlong

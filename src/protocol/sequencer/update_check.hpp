@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "furlong/feed_message.hpp"
+#include "protocol/cluster_config.hpp"
+#include "segment/invalid_update.hpp"
+#include "wire/wire.hpp"
+
+// The checks of a feed's single values, which publishers and feed senders share.
+namespace furlong {
+
+inline PublishResult check_update(const Update& update, const ClusterConfig& config) noexcept {
+  const bool is_unconfigured = is_user_kind(update.kind) && get_user_kind_index(update.kind) >= config.user_kind_count;
+  const bool is_internal = update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0;
+  return is_unconfigured || is_internal ? PublishResult::kInvalidKind : validate_update(update, config.max_instruments);
+}
+
+// The first error, or kAccepted.
+inline PublishResult check_updates(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+  for (const Update& update : updates) {
+    if (const PublishResult result = check_update(update, config); result != PublishResult::kAccepted) return result;
+  }
+  return PublishResult::kAccepted;
+}
+
+// `update` or, if that is invalid, its replacement, with a feed step of 0.
+[[nodiscard]] inline Update make_publishable(const Update& update, const ClusterConfig& config) noexcept {
+  Update result = check_update(update, config) == PublishResult::kAccepted
+                      ? update
+                      : make_replacement(update, config.max_instruments);
+  result.reserved = 0;
+  return result;
+}
+
+// The lead allows for a handler that converts its times from another clock.
+[[nodiscard]] inline bool is_valid_arrival_time(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
+  return arrival_time_ns <= now_ns + 100 * kMicrosecondNs && arrival_time_ns > -kMaxTimeNs;
+}
+
+}  // namespace furlong
