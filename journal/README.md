@@ -96,6 +96,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 ## Building and operating
 
 - [Which libraries are installed, and how long a first build takes](libraries-and-build.md)
+- [The time of the CI, and a check for each commit](ci-time.md)
 - [What is shared between the checkers, and the parts of the subscriber](code-structure.md)
 - [Operating a cluster](operating-a-cluster.md)
 - [Stale causes, true histograms and the event history](stale-causes.md)
