@@ -47,3 +47,9 @@ in ns, so a codec must also be judged on real ticks (`--feed`). A conflating rea
 
 An update takes 25.6 bytes, and the publisher's host sends 52.3 with its mirror. The latency from the schedule is now about 20 µs above that from the arrival, so the feeders no longer stall.
 An earlier probe of the tap alone, on another guest, had a local median of 82. This guest was noisier, most of all in its first runs; compare only alternating runs.
+
+The schedule file has no measurable cost. In six more pairs, the tap's commit alone and the whole harness had a local p50 of 11.5 and 11.5 µs, and in the three quiet pairs a worst local p99.9 of
+191; 158; 173 and 682; 183; 160 µs. In the other three the hypervisor was busy, and both had 0.9 to 8 ms.
+
+`paused-daemons` had a worst p99.9 of 9.5 ms locally and 14.0 ms remotely, as medians of six runs without a violation or a failover.
+`unicast-design-load`, without relays and beside other work, collapsed: the typical update took 4.9 s.
