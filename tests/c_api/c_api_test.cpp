@@ -97,8 +97,16 @@ class StreamTest : public testing::Test {
       furlong_publisher_publish_heartbeat(publisher_, furlong_get_time_ns());
       return furlong_publisher_is_active(publisher_);
     });
-    publish_updates({make_definition(0, "IBM"), make_definition(1, kLongestSymbol)});
+    publish_listing(0, "IBM");
+    publish_listing(1, kLongestSymbol);
     open_subscriber(max_age_ns);
+  }
+
+  // An unsequenced feed has no default status or volume.
+  void publish_listing(std::uint32_t instrument_id, const char* symbol) {
+    FurlongUpdate summary = make_update(instrument_id, FURLONG_KIND_TRADE_SUMMARY);
+    summary.trade_summary.last_trade.price = FURLONG_NO_PRICE;
+    publish_updates({make_definition(instrument_id, symbol), make_update(instrument_id, FURLONG_KIND_STATUS), summary});
   }
 
   void open_subscriber(std::int64_t max_age_ns) {
@@ -142,7 +150,9 @@ class StreamTest : public testing::Test {
 
 TEST_F(StreamTest, ChangesTheSubscription) {
   start_stream();
-  publish_updates({make_definition(2, "XOM"), make_definition(3, "F"), make_quote(2), make_quote(3)});
+  publish_listing(2, "XOM");
+  publish_listing(3, "F");
+  publish_updates({make_quote(2), make_quote(3)});
   furlong_subscriber_poll_pending(subscriber_, nullptr);
   FurlongInstrument instrument = 0;
   ASSERT_TRUE(furlong_subscriber_subscribe(subscriber_, "XOM", &instrument, nullptr));
@@ -193,7 +203,7 @@ TEST_F(StreamTest, ConflatesUpdates) {
         EXPECT_EQ(state->quote.bid_price, kQuote.bid_price);
         EXPECT_THAT(
             (std::array{change->first_sequence, change->delivery.sequence, change->update_count, change->kind_bits}),
-            ElementsAre(3, 5, 2, 1U << FURLONG_KIND_QUOTE));
+            ElementsAre(8, 10, 2, 1U << FURLONG_KIND_QUOTE));
         EXPECT_TRUE(furlong_delivery_is_fresh(&change->delivery));
       }};
   EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, &handler), 1U);
@@ -308,6 +318,7 @@ TEST_F(StreamTest, FreshnessExpiresWithoutAPoll) {
 
 TEST_F(StreamTest, LappedSubscriberGetsAGapAndASnapshot) {
   start_stream();
+  events_.gaps.clear();  // The session starts with a feed gap.
   const std::uint64_t first_sequence = furlong_publisher_get_sequence(publisher_) + 1;
   publish_updates(std::vector(10'000, make_quote(0)));
   poll_until_current();

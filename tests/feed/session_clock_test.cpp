@@ -16,8 +16,9 @@ class SessionClockTest : public testing::Test {
   }
 
   // The sender's wall clock steps, and its oscillator is 90 ppm slower than the publisher's.
-  void expect_no_added_age(std::int64_t wall_correction_ppm, bool answers_probes = false) {
+  void expect_no_added_age(std::int64_t wall_correction_ppm) {
     CheckingFeedSink sink(1);
+    sink.config.feed_clock = FeedClock::kProbed;
     SessionClock clock = make_clock();
     const std::int64_t start_ns = clock.start_session(sink.now_ns);
     const std::array updates{make_quote(0, 0, {1, 2, 1, 1})};
@@ -29,13 +30,11 @@ class SessionClockTest : public testing::Test {
         wall_offset_ns_ += 30 * wall_correction_ppm;
         const std::int64_t sender_time_ns = sink.now_ns - sink.now_ns / kMillisecondNs * 90;
         const std::int64_t feed_time_ns = clock.get_feed_time_ns(sender_time_ns);
-        if (answers_probes) {
-          sink.admission.add_clock_sample(
-              {start_ns, sink.now_ns - 10 * kMillisecondNs, clock.get_upper_bound_ns(sender_time_ns)});
-        }
+        sink.admission.add_clock_sample(
+            {start_ns, sink.now_ns - 50 * kMicrosecondNs, clock.get_upper_bound_ns(sender_time_ns)});
         ASSERT_EQ(sink.admission.admit_batch({start_ns, ++sequence, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
                   PublishResult::kAccepted);
-        ASSERT_EQ(sink.get_origin_time_ns(), sink.now_ns) << "step_ns=" << step_ns;
+        ASSERT_LE(sink.now_ns - sink.get_origin_time_ns(), 51 * kMicrosecondNs) << "step_ns=" << step_ns;
       }
     }
   }
@@ -69,7 +68,7 @@ TEST_F(SessionClockTest, WorksWithoutAUsableFileAndFollowsNoLink) {
 
 TEST_F(SessionClockTest, NoStepOfASynchronizedWallClockAddsToTheAge) { expect_no_added_age(90); }
 
-TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) { expect_no_added_age(0, true); }
+TEST_F(SessionClockTest, NoStepOfTheWallClockAddsToTheAge) { expect_no_added_age(0); }
 
 TEST_F(SessionClockTest, FollowsASmallStepSlowlyAndALargeOneNotAtAll) {
   SessionClock clock = make_clock();

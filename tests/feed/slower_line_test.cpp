@@ -1,4 +1,4 @@
-// Excess delay while the faster of two lines loses datagrams, and after it fails.
+// The feed's delay while the faster of two lines loses datagrams, and after it fails.
 
 #include <gtest/gtest.h>
 
@@ -12,7 +12,7 @@ namespace furlong {
 namespace {
 
 // One update every 100 us, with up to 50 us of jitter. Line A fails after a second. Returns the times since then at
-// which the excess delay crossed max_age.
+// which that delay crossed max_age.
 std::vector<std::int64_t> find_freshness_changes(std::int64_t line_b_delay_ns, unsigned line_a_loss_percent,
                                                  std::int64_t duration_ns) {
   CheckingFeedSink sink(1);
@@ -45,18 +45,14 @@ std::vector<std::int64_t> find_freshness_changes(std::int64_t line_b_delay_ns, u
   return change_times_ns;
 }
 
-TEST(SlowerLine, MakesNothingStaleWithinMaxDelay) {
-  EXPECT_TRUE(find_freshness_changes(4900 * kMicrosecondNs, 10, 2 * kSecondNs).empty());
+TEST(SlowerLine, MakesNothingStaleWithinMaxAge) {
+  EXPECT_TRUE(find_freshness_changes(900 * kMicrosecondNs, 10, 2 * kSecondNs).empty());
 }
 
-// The 2 ms beyond max_delay and max_age decay in 10 s, and the jitter in another 0.25 s.
-TEST(SlowerLine, StaysStaleBeyondMaxDelayUntilTheDriftAllowanceCoversIt) {
-  const std::vector<std::int64_t> change_times_ns = find_freshness_changes(8 * kMillisecondNs, 0, 13 * kSecondNs);
-  ASSERT_GE(change_times_ns.size(), 2U);
-  EXPECT_LT(change_times_ns[0], 9 * kMillisecondNs);
-  EXPECT_GT(change_times_ns[1], 9800 * kMillisecondNs);
-  EXPECT_LT(change_times_ns.back(), 10'300 * kMillisecondNs);
-  EXPECT_EQ(change_times_ns.size() % 2, 0U);
+TEST(SlowerLine, StaysStaleBeyondMaxAge) {
+  const std::vector<std::int64_t> change_times_ns = find_freshness_changes(2 * kMillisecondNs, 0, 13 * kSecondNs);
+  ASSERT_EQ(change_times_ns.size(), 1U);
+  EXPECT_LT(change_times_ns[0], 3 * kMillisecondNs);
 }
 
 }  // namespace

@@ -196,7 +196,7 @@ class HostUnderTest {
       if (call_count == 1 && input_.read_one_in(16)) feed_sequence_ += input_.read_below(8);
       test_time_ns += 10 * kMillisecondNs;
       require(publisher_->get_admission().admit_batch(
-                  {make_private_session(1), feed_sequence_, kNoFeedTime, test_time_ns, updates}, test_time_ns) ==
+                  {make_private_session(1), feed_sequence_, test_time_ns, test_time_ns, updates}, test_time_ns) ==
                   PublishResult::kAccepted,
               "a valid feed message is accepted");
       feed_sequence_ += updates.size();

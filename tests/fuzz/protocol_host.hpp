@@ -14,7 +14,11 @@ inline constexpr std::uint32_t kFuzzMaxInstruments = 12;
 
 // Hosts 0 and 1 are publishers, host 2 is a recovery host and a relay, and host 3 has no role. All limits are tiny.
 [[nodiscard]] inline ClusterConfig make_fuzz_cluster(TransportKind transport) {
-  ClusterConfig config{.stream = "test", .max_instruments = kFuzzMaxInstruments, .transport = transport, .mtu = 576};
+  ClusterConfig config{.stream = "test",
+                       .max_instruments = kFuzzMaxInstruments,
+                       .transport = transport,
+                       .mtu = 576,
+                       .feed_clock = FeedClock::kDeclared};
   config.reorder_window_updates = 32;
   config.retained_feed_updates = 16;
   for (std::uint32_t index = 0; index < 4; ++index) {

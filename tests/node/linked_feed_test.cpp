@@ -218,7 +218,6 @@ TEST_F(LinkedFeedTest, StatedFeedGapOutlastsTheNextSequence) {
 TEST_F(LinkedFeedTest, FeedGapBeforeTheFirstMessageOpensNoPrivateSession) {
   for (Publisher& publisher : publishers_) publisher.publish_feed_gap();
   ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
-  EXPECT_EQ(std::ranges::count(gap_causes_, GapCause::kFeedGap), 0);
   has_feed_heartbeats_ = true;
   publish_message(make_opening(100));
   ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 100; }));
@@ -305,7 +304,10 @@ TEST_F(LinkedFeedTest, SnapshotOfOnlyTheStandbyReplacesAStreamWithAFeedGap) {
   expect_nothing_fresh();
   Publisher& standby = *std::ranges::find(publishers_, false, &Publisher::is_active);
   EXPECT_EQ(standby.load_snapshot({session_start_ns_, next_sequence_, make_opening(200)}), kAccepted);
-  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 200 && has_ready_standby(); }));
+  EXPECT_TRUE(poll_until(
+      [&] { return get_fresh_bid() == 200 && std::ranges::count_if(publishers_, &Publisher::is_active) == 1; }));
+  publish_message({make_bid(201)});  // It shows the other publisher that the ids are equal.
+  EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 201 && has_ready_standby(); }));
   EXPECT_EQ(subscriber_->get_fresh_volume(kInstrument), std::nullopt);
   expect_failover_without_a_gap();
 }

@@ -33,6 +33,13 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
 
+// An unsequenced feed has no default status or volume.
+std::vector<Update> make_listing(std::uint32_t instrument_id, std::string_view symbol) {
+  return {make_definition(instrument_id, 0, Symbol::parse(symbol).value_or(Symbol{})),
+          make_status(instrument_id, 0, TradingStatus::kTrading),
+          make_trade_summary(instrument_id, 0, {{kNoPrice, 0}, 0})};
+}
+
 class NodeTest : public ::testing::TestWithParam<TransportKind> {
  protected:
   // The addresses and groups contain the process id, so that parallel runs share none.
@@ -71,8 +78,7 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
     receiver_ = make_receiver_node(config_, config_.hosts[1]);
     publisher_.emplace(config_, "alpha");
     subscriber_.emplace(SubscriberOptions{.stream = config_.stream, .directory = config_.hosts[1].directory});
-    ASSERT_EQ(publisher_->publish(make_definition(0, 0, Symbol::parse("IBM").value_or(Symbol{})), get_time_ns()),
-              PublishResult::kAccepted);
+    ASSERT_EQ(publisher_->publish(make_listing(0, "IBM"), get_time_ns()), PublishResult::kAccepted);
     ASSERT_TRUE(poll_until([&] { return subscriber_->get_status() == Status::kLive; }));
     // The recovery server alone can make the host live, before the sender thread has noticed the epoch.
     ASSERT_TRUE(poll_until([&] { return publisher_->get_counters()[Counter::kLiveBytesSent].get() != 0; }));
@@ -229,7 +235,7 @@ TEST_P(NodeTest, InvalidatesTheStateAfterAFeedGap) {
   publish_trades(1);
   ASSERT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(get_instrument()) == 1; }));
   publisher_->publish_feed_gap();
-  EXPECT_TRUE(poll_until([&] { return subscriber_->get_sequence() == 3; }));
+  EXPECT_TRUE(poll_until([&] { return subscriber_->get_sequence() == publisher_->get_sequence(); }));
   EXPECT_EQ(subscriber_->get_fresh_volume(get_instrument()), std::nullopt);
   const SharedValue& invalid_count = receiver_->get_counters()[Counter::kInvalidInstruments];
   EXPECT_TRUE(poll_until([&] { return invalid_count.get() == 1; }));
@@ -245,7 +251,7 @@ TEST_P(NodeTest, UserValuesArriveLiveAndInSnapshots) {
   // Id n has the kinds 0 to n, so that the entries of a chunk differ in size.
   const auto publish_values = [&](std::uint32_t first_id, std::uint32_t round) {
     for (std::uint32_t id = first_id; id < 16; ++id) {
-      std::vector updates{make_definition(id, 0, Symbol::parse("S" + std::to_string(id)).value_or(Symbol{}))};
+      std::vector<Update> updates = make_listing(id, "S" + std::to_string(id));
       for (std::uint32_t kind = 0; kind <= id; ++kind)
         updates.push_back(make_user_update(id, round, kind, std::array{id, kind}));
       ASSERT_EQ(publisher_->publish(updates, get_time_ns()), PublishResult::kAccepted);

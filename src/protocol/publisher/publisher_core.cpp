@@ -498,9 +498,12 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
     standby_.write_retained({*index, feed.get_indexes().end});
     context_.counters[Counter::kUpdatesPublished].add(feed.get_indexes().end - *index);
   } else {
+    // Every unsequenced session starts with a feed gap, which is no incident unless it replaces a state.
+    const bool is_first_session = is_unsequenced_session(admission_.get_position().session_id) &&
+                                  is_empty(writer_.get_state().get_feed_position());
     allocate_epoch();
     standby_.install_table(highest_epoch_, get_origin_flags(now_ns));
-    if (writer_.get_state().feed_gap.sequence != 0) context_.counters[Counter::kFeedGaps].add();
+    if (writer_.get_state().feed_gap.sequence != 0 && !is_first_session) context_.counters[Counter::kFeedGaps].add();
   }
   if (origin_time_ns > writer_.get_state().origin_time_ns) writer_.append_heartbeat(origin_time_ns);
   write_feed_mark();
