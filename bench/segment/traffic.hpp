@@ -17,6 +17,7 @@ struct TrafficOptions {
   bool is_uniform = false;            // Otherwise the ids have a Zipf distribution.
   std::uint32_t user_kind_count = 0;  // If nonzero, every update is of a random user kind.
   bool repeats_definitions = false;   // Every update repeats its instrument's definition.
+  bool has_long_events = false;       // Half of the updates, at random, end neither their event nor their message.
 };
 
 // An endless stream of updates, by default quotes and 10% trades.
@@ -36,6 +37,7 @@ class Traffic {
       if (options.user_kind_count != 0) kind = get_user_kind(random() % options.user_kind_count);
       if (options.repeats_definitions) kind = UpdateKind::kDefinition;
       header = ids_by_rank[ranks(random)] << 8U | static_cast<std::uint32_t>(kind);
+      if (options.has_long_events && random() % 2 == 0) header |= kPartialBit;
     }
   }
 
@@ -51,7 +53,9 @@ class Traffic {
   void fill_updates(std::span<Update> updates) noexcept {
     for (Update& update : updates) {
       const std::uint32_t header = headers_[index_++ % kPeriod];
-      update = {header >> 8U, static_cast<UpdateKind>(header), kEndOfEventFlag, 0, static_cast<std::int64_t>(index_)};
+      const bool is_partial = (header & kPartialBit) != 0;
+      update = {header >> 8U, static_cast<UpdateKind>(header % kPartialBit),
+                is_partial ? std::uint8_t{0} : kEndOfEventFlag, is_partial, static_cast<std::int64_t>(index_)};
       update.payload_words = {index_, index_ % 1000, 1};
       if (options_.repeats_definitions) update.symbol = make_symbol(update.instrument_id);
     }
@@ -59,9 +63,10 @@ class Traffic {
 
  private:
   static constexpr std::size_t kPeriod = 1U << 22U;
+  static constexpr std::uint32_t kPartialBit = 128;
 
   TrafficOptions options_;
-  std::vector<std::uint32_t> headers_;  // The id, then 8 bits of kind.
+  std::vector<std::uint32_t> headers_;  // The id, then kPartialBit and the kind.
   std::uint64_t index_ = 0;
 };
 

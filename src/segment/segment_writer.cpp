@@ -180,7 +180,8 @@ void SegmentWriter::commit() noexcept {
   if (cursor >= next_checkpoint_position_) [[unlikely]] {
     advance_table(cursor);
     write_checkpoint();
-  } else if (cursor > table_lag_) {
+  } else if (cursor > table_writer_.get_position() + table_lag_ + table_lag_ / 4) {
+    // Small commits share one call.
     advance_table(cursor - table_lag_);
   }
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -127,15 +128,24 @@ struct alignas(8 * Width) WordLine {
   }
 
   // The XOR of all words, each rotated left by its count, which is from 1 to 63.
-  [[nodiscard]] std::uint64_t fold_rotated(const Words& counts) const noexcept {
-    WordLine shifts = make(counts);
-    Vector folded{};
-    visit_indexes([&](std::size_t index) {
-      folded ^= vectors[index] << shifts.vectors[index] | vectors[index] >> (64 - shifts.vectors[index]);
-    });
-    WordPair pair{folded[0], folded[1]};
-    if constexpr (Width == kAvx2Width) pair ^= WordPair{folded[2], folded[3]};
-    return pair[0] ^ pair[1];
+  [[nodiscard, gnu::always_inline]] std::uint64_t fold_rotated(const Words& counts) const noexcept {
+    if constexpr (Width == kPortableWidth) {
+      // SSE2 cannot shift each word by a count of its own.
+      std::uint64_t folded = 0;
+      visit_indexes([&](std::size_t index) {
+        folded ^= std::rotl(vectors[index][0], static_cast<int>(counts[2 * index])) ^
+                  std::rotl(vectors[index][1], static_cast<int>(counts[2 * index + 1]));
+      });
+      return folded;
+    } else {
+      WordLine shifts = make(counts);
+      Vector folded{};
+      visit_indexes([&](std::size_t index) {
+        folded ^= vectors[index] << shifts.vectors[index] | vectors[index] >> (64 - shifts.vectors[index]);
+      });
+      const WordPair pair = WordPair{folded[0], folded[1]} ^ WordPair { folded[2], folded[3] };
+      return pair[0] ^ pair[1];
+    }
   }
 
   [[nodiscard]] WordLine operator|(const WordLine& other) const noexcept {

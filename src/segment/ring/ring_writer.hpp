@@ -59,8 +59,8 @@ class RingWriter : public RingView {
     open_slot().prepare_rewrite(get_slot_lap(position_), pack_record(update, sequence, origin_time_ns));
   }
 
-  void append_record(const Update& update, std::uint64_t sequence, std::int64_t origin_time_ns,
-                     std::uint32_t key) noexcept {
+  [[gnu::flatten]] void append_record(const Update& update, std::uint64_t sequence, std::int64_t origin_time_ns,
+                                      std::uint32_t key) noexcept {
     const std::uint64_t position = position_;
     WordLine<kPortableWidth> record = pack_record(update, sequence, origin_time_ns);
     open_slot().write(position, get_slot_lap(position), record);
