@@ -83,7 +83,7 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   const std::uint32_t host_index = world.truth.epoch_hosts.at(epoch);
   const std::uint64_t gap_count = count_gaps(world, host_index);
   const StreamPosition before = world.hosts[host_index]->get_position();
-  world.truth.earlier_gap_end = before.complete_from;
+  world.truth.earlier_gap_end = before.coverage.complete_from;
   lose_last_datagrams(world, host_index);
   // An empty stream has shown no standby that its ids differ.
   bool is_standby_ready = !has_differing_standby(world) &&
@@ -115,9 +115,10 @@ std::int64_t run_failover(World& world, const Epoch& epoch) {
   // P8 needs a sequenced feed. A reset, a new session, a more complete table or a jump of the feed's sequence
   // costs a gap with or without a failover.
   const StreamPosition& after = world.hosts.back()->get_position();
-  const bool is_replaced = before.times.is_voided_by(after.times) || after.feed_session_id != before.feed_session_id ||
-                           after.complete_from < before.complete_from ||
-                           has_sequence_jump(world, {before.get_feed_position().next_sequence, after.complete_from});
+  const bool is_replaced =
+      before.feed_generation != after.feed_generation || after.feed_session_id != before.feed_session_id ||
+      after.coverage < before.coverage ||
+      has_sequence_jump(world, {before.get_feed_position().next_sequence, after.coverage.complete_from});
   if (count_gaps(world, host_index) != gap_count && is_standby_ready && !is_replaced &&
       !world.kinds.contains(FaultKind::kUnsequencedFeed)) {
     world.write_log("a reader had a gap");

@@ -36,7 +36,7 @@ TEST_F(ContinuedEpoch, HandoversMakeNobodyStale) {
 }
 
 TEST_F(ContinuedEpoch, StandbyWhoseFeedTrailsTheStreamAcceptsAHandover) {
-  delay_feed(kStandby, 4 * kMillisecondNs);
+  delay_feed(kStandby, kMillisecondNs);
   world_.run_for(100 * kMillisecondNs);
   request_handover(kPrimary);
   world_.run_for(30 * kMillisecondNs);

@@ -20,14 +20,20 @@ std::string describe_position(const FeedPosition& position) {
   return fmt::format("session={} feed_sequence={}+{}", session, position.next_sequence, position.partial_update_count);
 }
 
+std::string describe_table(const StreamPosition& position) {
+  return fmt::format("generation={} coverage={}:{}", describe_epoch({position.feed_generation, 0}),
+                     position.coverage.lacks_snapshot, position.coverage.complete_from);
+}
+
 std::string World::describe_readers() const {
   std::string text;
   for (std::size_t index = 0; index < readers.size(); index += kReadersPerHost) {
     readers[index]->step(now_ns);
     const StreamPosition& position = hosts[index / kReadersPerHost]->get_position();
-    text += fmt::format("\n  host={} epoch={} {} reader_epoch={} {}", index / kReadersPerHost,
-                        describe_epoch(position.epoch), describe_position(position.get_feed_position()),
-                        describe_epoch(readers[index]->get_epoch()), readers[index]->describe_staleness());
+    text += fmt::format("\n  host={} epoch={} {} {} reader_epoch={} {}", index / kReadersPerHost,
+                        describe_epoch(position.epoch), describe_table(position),
+                        describe_position(position.get_feed_position()), describe_epoch(readers[index]->get_epoch()),
+                        readers[index]->describe_staleness());
   }
   for (std::size_t index = 0; index < feed_lines.size(); ++index) {
     PublisherCore* const publisher = hosts[index]->get_publisher();
@@ -48,8 +54,8 @@ void World::trace_hosts() {
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const Host& host = *hosts[index];
     const StreamPosition& position = host.get_position();
-    std::string text = fmt::format("epoch={} complete_from={} is_live={}", describe_epoch(position.epoch),
-                                   position.complete_from, readers[index * kReadersPerHost]->is_live());
+    std::string text = fmt::format("epoch={} {} is_live={}", describe_epoch(position.epoch), describe_table(position),
+                                   readers[index * kReadersPerHost]->is_live());
     std::string details = describe_position(position.get_feed_position());
     std::uint64_t session_id = 0;
     if (PublisherCore* const publisher = host.get_publisher()) {
@@ -57,7 +63,7 @@ void World::trace_hosts() {
       session_id = admission.get_position().session_id;
       text += fmt::format(" is_active={} {} reset_count={} has_conflict={} is_late={}", publisher->is_active(),
                           get_name(publisher->get_readiness()), admission.get_reset_count(), admission.has_conflict(),
-                          admission.get_excess_delay_ns() != 0);
+                          admission.get_excess_delay_ns() > config.max_age_ns / 2);
       details += fmt::format(" feed: {} excess_delay_ns={}", describe_position(admission.get_position()),
                              admission.get_excess_delay_ns());
     }

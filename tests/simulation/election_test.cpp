@@ -123,7 +123,7 @@ TEST_F(Election, PublisherWithASlowPathIsReplaced) {
 }
 
 TEST_F(Election, PublisherWhoseFeedDelayLeavesNoMarginForTheNetworkIsReplaced) {
-  delay_feed(kPrimary, world_.config.max_feed_delay_ns + world_.config.max_age_ns - kMillisecondNs);
+  delay_feed(kPrimary, world_.config.max_age_ns - kMillisecondNs);
   world_.run_for(500 * kMillisecondNs);
   expect_settled_on(kStandby);
   EXPECT_EQ(count_gaps(), 0U);
@@ -136,7 +136,7 @@ class ElectionWithResets : public FailoverFixture<keep_config, FaultKind::kWrong
     world_.truth.allows_feed_gaps = true;
     world_.quiet_market_end_ns = world_.now_ns + 200 * kMillisecondNs;
     world_.feed.start_session();
-    world_.feed_operator.reset_feed(world_);
+    world_.feed_operator.reset_feed(world_, kPrimary);
     world_.run_for(150 * kMillisecondNs);
     return world_.truth.epoch_hosts.rbegin()->second;
   }
@@ -203,7 +203,7 @@ TEST_F(ElectionWithShortTimeout, DisplacedPublisherPreventsTheFeedGapOfAStandbyT
   world_.feed_lines[kStandby].loss_percent = 100;
   world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 35 * kMillisecondNs;
   for (const std::int64_t end_ns = world_.now_ns + 200 * kMillisecondNs; world_.now_ns < end_ns; world_.step()) {
-    for (const auto& host : world_.hosts) ASSERT_EQ(host->get_position().complete_from, 0U) << world_.log;
+    for (const auto& host : world_.hosts) ASSERT_EQ(host->get_position().coverage.complete_from, 0U) << world_.log;
   }
   expect_settled_on(kPrimary);
   EXPECT_EQ(count_gaps(), 0U);
@@ -269,8 +269,7 @@ TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) 
   delay_feed(kStandby, 150 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(5 * kSecondNs);
-  // The first late message after an untimed heartbeat continues the stream in another epoch.
-  EXPECT_LE(world_.truth.epoch_hosts.size(), 2U) << world_.log;
+  EXPECT_LE(world_.truth.epoch_hosts.size(), 1U) << world_.log;
   for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 0);
   world_.run_for(kSecondNs);
   expect_settled_on(kPrimary);

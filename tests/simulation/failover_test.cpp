@@ -83,7 +83,12 @@ TEST_F(Failover, SilentFeedIsStaleThenBlindWithoutATakeover) {
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
-TEST_F(Failover, WallClockStepCausesNoTakeoverAndNoLowerEpoch) {
+class FailoverWithAProbedClock : public ClusterFixture {
+ protected:
+  FailoverWithAProbedClock() : ClusterFixture(make_config(), {FaultKind::kUdpFeed}) {}
+};
+
+TEST_F(FailoverWithAProbedClock, WallClockStepCausesNoTakeoverAndNoLowerEpoch) {
   for (const std::int64_t step_ms : {3'600'000, -7'200'000}) {
     for (const auto& host : world_.hosts) host->wall_offset_ms += step_ms;
     for (int step = 0; step < 800; ++step) {

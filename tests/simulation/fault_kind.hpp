@@ -9,9 +9,13 @@ namespace furlong::simulation {
 
 // What a run can have besides the process, clock and network faults that every run has.
 enum class FaultKind : std::uint8_t {
-  // The feed's path. Without either, a linked handler passes a sequenced feed.
+  // The feed's path. Without any of these, a linked handler passes a sequenced feed.
   kUdpFeed,          // The feed passes the datagram decoder and the line arbiter.
-  kUnsequencedFeed,  // Each publisher's process has a private session, and no feed times.
+  kUnsequencedFeed,  // Each publisher's process has a private session.
+  kReplay,           // The only publisher plays a file, from its start in each process.
+  // The feed's clock. Without either, it is probed for a UDP feed, and declared for a linked one.
+  kDeclaredClock,
+  kAgesFromArrival,
 
   kNoRefresh,          // The feed has no refresh cycle.
   kRareHeartbeats,     // A feed message every 40 ms, with a max_age of 250 ms.
@@ -33,11 +37,13 @@ enum class FaultKind : std::uint8_t {
   kOldSession,         // Messages of a superseded session arrive, as late duplicates or from a sender that still runs.
   kSequenceJumps,      // The feed skips sequences, with or without lost updates.
   kOutlierSequence,    // Heartbeats have a sequence that is far too high.
-  kSourceClockSteps,   // The source's clock steps, and is corrected.
+  kSourceClockSteps,   // The source's clock steps, and is corrected. A declared one steps back, and a probed one never.
+  kProbeFaults,        // Clock probes or their replies are lost or late.
+  kGapUpdates,         // The source loses updates, and says so in a message.
   kVariableMessages,   // A message has 0, 1 or 2 updates, and long runs of them have none.
   kRewinds,            // A restarted handler replays the session from its start.
-  kLateJoins,          // A handler that has missed messages restates every instrument.
-  kTimedRestatements,  // Each handler restates instruments by its own timer.
+  kHandlerSnapshots,   // A handler loads snapshots, which can be ahead of its line or behind it.
+  kPartialSnapshots,   // They lack a third of the symbols.
   kUntimedHeartbeats,  // Heartbeats have no feed time.
   kReportedLosses,     // A handler cannot decode a message and calls publish_feed_gap, or its call is refused.
   kDifferentIds,       // Each publisher's handler assigns other instrument ids.
@@ -49,19 +55,18 @@ enum class FaultKind : std::uint8_t {
   kConflation,         // Half of the readers conflate.
   kChangingSubscriptions,  // Readers add and remove symbols.
   kUserKinds,              // The feed has two user-defined kinds of update.
-  kSplitRestatements,      // After a loss, each handler restates other symbols. No seed draws it.
-  kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment. No seed draws it.
+  kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment.
 };
 
 // clang-format off
 inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
-    "udp_feed", "unsequenced_feed", "no_refresh", "rare_heartbeats", "quiet_market", "unequal_lines", "late_feed",
-    "two_lines", "different_datagram", "symbol_moves", "early_updates", "bad_updates", "many_bad_updates",
-    "repeated_trades", "reused_session", "earlier_session", "wrong_session", "impossible_session", "stray_heartbeats",
-    "old_session", "sequence_jumps", "outlier_sequence", "source_clock_steps", "variable_messages", "rewinds",
-    "late_joins", "timed_restatements", "untimed_heartbeats", "reported_losses", "different_ids", "different_times",
-    "paused_standby", "constant_faults", "clean_failovers", "mirror", "conflation", "changing_subscriptions",
-    "user_kinds", "split_restatements", "wall_clock_steps"});
+    "udp_feed", "unsequenced_feed", "replay", "declared_clock", "ages_from_arrival", "no_refresh", "rare_heartbeats",
+    "quiet_market", "unequal_lines", "late_feed", "two_lines", "different_datagram", "symbol_moves", "early_updates",
+    "bad_updates", "many_bad_updates", "repeated_trades", "reused_session", "earlier_session", "wrong_session",
+    "impossible_session", "stray_heartbeats", "old_session", "sequence_jumps", "outlier_sequence", "source_clock_steps",
+    "probe_faults", "gap_updates", "variable_messages", "rewinds", "handler_snapshots", "partial_snapshots",
+    "untimed_heartbeats", "reported_losses", "different_ids", "different_times", "paused_standby", "constant_faults",
+    "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps"});
 // clang-format on
 static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kWallClockSteps) + 1);
 

@@ -89,7 +89,7 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
       world.feed_silence_end_ns = end_ns;
       return "silent feed";
     case 3:
-      if (world.kinds.contains(FaultKind::kUnsequencedFeed)) return "nothing";
+      if (world.kinds.contains_any({FaultKind::kUnsequencedFeed, FaultKind::kReplay})) return "nothing";
       world.feed.start_session();
       return "new feed session";
     default:
@@ -108,8 +108,8 @@ std::string step_wall_clock(World& world, Host& host, std::int64_t end_ns) {
   return fmt::format("the wall clock is wrong: step_ms={}", step_ms);
 }
 
-// The faults that give a state a wrong time, or make a host forget a reset.
-std::string disturb_state_times(World& world, std::uint32_t host_index, std::int64_t end_ns) {
+// The faults that give a generation a misleading number, or make a host forget it.
+std::string disturb_generations(World& world, std::uint32_t host_index, std::int64_t end_ns) {
   Host& host = *world.hosts[host_index];
   if (world.random.draw_percent(50)) return step_wall_clock(world, host, end_ns);
   if (world.random.draw_percent(40)) {
@@ -187,7 +187,7 @@ std::string start_random_fault(World& world, std::int64_t latest_end_ns, bool is
   const std::int64_t choice = random.draw(0, 9);
   std::string description;
   if (is_harsh && world.kinds.contains(FaultKind::kWallClockSteps) && random.draw_percent(60)) {
-    description = disturb_state_times(world, host_index, end_ns);
+    description = disturb_generations(world, host_index, end_ns);
   } else if (choice < 3) {
     description = impair_network(world, host_index, end_ns);
   } else if (choice < 6 && (is_harsh || !world.config.hosts[host_index].is_publisher)) {

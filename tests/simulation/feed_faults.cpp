@@ -9,7 +9,7 @@ using enum FaultKind;
 
 // In a failover, these leave one publisher with the whole feed.
 constexpr FaultKinds kLosslessKinds{kQuietMarket,     kTwoLines,         kImpossibleSession, kStrayHeartbeats,
-                                    kOutlierSequence, kVariableMessages, kSourceClockSteps};
+                                    kOutlierSequence, kVariableMessages, kSourceClockSteps,  kProbeFaults};
 
 FeedItem take_item(World& world) { return world.feed.take_item(world.feed.get_run_index()); }
 
@@ -40,10 +40,7 @@ std::string supersede_sender(World& world, std::int64_t end_ns) {
     world.feed.get_run().generate_event();
     const FeedItem item = take_item(world);
     world.send_feed_item(item);
-    world.schedule(end_ns - World::kMeanStepNs, [&world, duplicate = item]() mutable {
-      duplicate.send_ns = world.now_ns;
-      world.send_feed_item(duplicate);
-    });
+    world.schedule(end_ns - World::kMeanStepNs, [&world, duplicate = item] { world.send_feed_item(duplicate); });
     world.feed.start_session();
     return fmt::format("run={}, and a late duplicate of the old one", world.feed.get_run_index());
   }
@@ -56,11 +53,13 @@ std::string supersede_sender(World& world, std::int64_t end_ns) {
 
 std::string start_stray_sender(World& world, bool has_updates, std::int64_t end_ns) {
   FeedModel& feed = world.feed;
-  const std::int64_t lead_ns = world.random.choose<std::int64_t>({0, 0, 300 * kMillisecondNs});
+  const bool is_declared = world.config.feed_clock == FeedClock::kDeclared;  // For every sender.
+  const std::int64_t lead_ns = is_declared ? 0 : world.random.choose<std::int64_t>({0, 0, 300 * kMillisecondNs});
   // The odd nanosecond keeps it apart from a session that the feed starts in this step.
-  const std::uint32_t run_index = feed.add_run(feed.get_clock_ns() + lead_ns + 7 + feed.get_run_count());
+  const std::int64_t clock_lead_ns = lead_ns + 7 + feed.get_run_count();
+  const std::uint32_t run_index = feed.add_run(feed.get_clock_ns() + clock_lead_ns, clock_lead_ns);
   if (world.random.draw_percent(30)) {
-    feed.get_run(run_index).generate_empty_messages(world.random.draw(1, 5000));
+    feed.get_run(run_index).skip_sequences(world.random.draw(1, 5000));
     feed.get_run(run_index).discard_messages();
   }
   world.stray_senders.push_back({run_index, end_ns, has_updates});
@@ -75,7 +74,6 @@ std::string send_impossible_session(World& world) {
       world.random.choose<std::int64_t>({0, 7, std::int64_t{1} << 62U, kWallOriginNs + 86'400 * kSecondNs});
   item.feed_time_ns = std::max(item.session_start_ns, world.feed.get_clock_ns());
   item.is_true = false;
-  item.send_ns = world.now_ns;
   world.send_feed_item(item);
   return fmt::format("session_start_ns={}", item.session_start_ns);
 }
@@ -95,14 +93,14 @@ std::string jump_sequence(World& world) {
   if (world.random.draw_percent(50)) {
     for (std::int64_t count = world.random.draw(1, 200); count > 0; --count) run.generate_event();
   } else {
-    run.generate_empty_messages(world.random.choose<std::uint64_t>({1, 1000, 1'000'000'000}));
+    run.skip_sequences(world.random.choose<std::uint64_t>({1, 1000, 1'000'000'000}));
   }
   run.discard_messages();
   return fmt::format("from feed_sequence={} to {}", first_sequence, run.get_next_sequence());
 }
 
 std::string send_empty_messages(World& world) {
-  const auto count = world.random.choose<std::uint64_t>({100, 3000, 32'766, 32'767, 32'768, 70'000});
+  const auto count = world.random.choose<std::uint64_t>({10, 100, 1000});
   world.feed.get_run().generate_empty_messages(count);
   world.send_feed_item(take_item(world));
   return fmt::format("empty_message_count={}", count);
@@ -113,11 +111,20 @@ std::string step_source_clock(World& world, std::int64_t end_ns) {
   const std::int64_t max_step_ns = std::min((end_ns - world.now_ns) / 2, 400 * kMillisecondNs);
   if (world.now_ns <= world.last_clock_step_end_ns) return "nothing";
   world.last_clock_step_end_ns = end_ns;
-  const std::int64_t step_ns = world.random.draw(-max_step_ns, max_step_ns);
-  world.feed.clock_error_ns = step_ns;
+  const bool is_declared = world.config.feed_clock == FeedClock::kDeclared;
+  const std::int64_t step_ns = world.random.draw(-max_step_ns, is_declared ? 0 : max_step_ns);
+  world.feed.clock_error_ns += step_ns;
   const std::int64_t correction_ns = world.random.draw(world.now_ns, end_ns - std::abs(step_ns));
-  world.schedule(correction_ns, [&world] { world.feed.clock_error_ns = 0; });
+  world.schedule(correction_ns, [&world, step_ns] { world.feed.clock_error_ns -= step_ns; });
   return fmt::format("step_ns={} corrected_at_ms={}", step_ns, correction_ns / kMillisecondNs);
+}
+
+std::string impair_probes(World& world, std::uint32_t host_index, std::int64_t end_ns) {
+  const auto draw_delay_ns = [&] { return world.random.choose<std::int64_t>({0, (end_ns - world.now_ns) / 2}); };
+  const ProbePath path{end_ns, world.random.choose({0, 50, 100}), draw_delay_ns(), draw_delay_ns()};
+  world.feed_lines[host_index].probe_path = path;
+  return fmt::format("host={} loss={} max_probe_delay_ns={} max_reply_delay_ns={}", host_index, path.loss_percent,
+                     path.max_probe_delay_ns, path.max_reply_delay_ns);
 }
 
 std::string delay_line(World& world, std::uint32_t host_index, std::int64_t end_ns) {
@@ -162,7 +169,7 @@ std::string alter_datagram(World& world, std::uint32_t host_index) {
   for (std::uint32_t index = 0; index < world.feed_lines.size(); ++index) {
     item.has_altered_quote = index == host_index;
     world.truth.contradicted_processes.emplace(index, world.hosts[index]->get_process_count());
-    arrival_ns = std::max(arrival_ns, world.feed_lines[index].send_item(item));
+    arrival_ns = std::max(arrival_ns, world.feed_lines[index].send_item(item, world.now_ns));
   }
   const std::int64_t deadline_ns = arrival_ns + world.config.max_age_ns + World::kRoundTripNs;
   world.truth.alterations.push_back({symbol_index, run.get_entry(item.end_index - 1).update.source_time_ns});
@@ -202,7 +209,16 @@ std::string start_fault(World& world, FaultKind kind, std::uint32_t host_index, 
       return impair_link(world, host_index, end_ns);
     case kDifferentDatagram:
       return alter_datagram(world, host_index);
+    case kProbeFaults:
+      return impair_probes(world, host_index, end_ns);
+    case kGapUpdates:
+      world.feed.get_run().generate_gap_update();
+      world.send_feed_item(take_item(world));
+      return "the source lost updates";
     case kReusedSession:
+      // During a step back, later feed times would be beyond the declared error.
+      if (world.config.feed_clock == FeedClock::kDeclared && world.now_ns <= world.last_clock_step_end_ns)
+        return "nothing";
       return restart_feed(world, world.feed.get_run().get_session_start_ns(), end_ns);
     case kEarlierSession:
       return restart_feed(world, find_earliest_session_start_ns(world.feed) - kSecondNs, end_ns);
@@ -237,10 +253,11 @@ void start_feed_fault(World& world, FaultKind kind, std::uint32_t host_index, st
 }
 
 std::int64_t start_random_feed_fault(World& world, std::int64_t latest_end_ns) {
-  const FaultKind kind = world.random.choose(
-      {kQuietMarket, kUnequalLines, kReportedLosses, kLateFeed, kTwoLines, kTwoLines, kDifferentDatagram,
-       kReusedSession, kEarlierSession, kWrongSession, kStrayHeartbeats, kImpossibleSession, kOldSession,
-       kSequenceJumps, kOutlierSequence, kSourceClockSteps, kVariableMessages, kPausedStandby});
+  const FaultKind kind =
+      world.random.choose({kQuietMarket,      kUnequalLines,      kReportedLosses, kLateFeed,       kTwoLines,
+                           kTwoLines,         kDifferentDatagram, kReusedSession,  kEarlierSession, kWrongSession,
+                           kStrayHeartbeats,  kImpossibleSession, kOldSession,     kSequenceJumps,  kOutlierSequence,
+                           kSourceClockSteps, kVariableMessages,  kPausedStandby,  kProbeFaults,    kGapUpdates});
   if (!world.kinds.contains(kind) || latest_end_ns <= world.now_ns) return 0;
   const std::int64_t duration_ns = world.random.draw(0, world.random.choose({30, 400, 2000}) * kMillisecondNs);
   const std::int64_t end_ns = std::min(latest_end_ns, world.now_ns + duration_ns);

@@ -12,13 +12,23 @@ constexpr std::uint64_t kStreamId = 1;
 
 }  // namespace
 
+std::vector<std::uint32_t> get_snapshot_symbols(const FeedModel& feed, std::uint64_t next_sequence) {
+  std::vector<std::uint32_t> symbol_indexes;
+  for (std::uint32_t index = 0; index < feed.get_symbol_count(); ++index) {
+    if (!feed.get_fault_kinds().contains(FaultKind::kPartialSnapshots) || index % 3 != next_sequence % 3)
+      symbol_indexes.push_back(index);
+  }
+  return symbol_indexes;
+}
+
 FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
     : context_(context),
       planted_bug_(planted_bug),
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
                     (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
       private_session_(make_private_session(context.random.draw_word())),
-      reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
+      reset_count_(context.host.get_publisher()->get_admission().get_reset_count()),
+      generation_(context.host.get_publisher()->get_admission().get_version().generation) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(
       kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
@@ -29,12 +39,9 @@ std::optional<std::uint64_t> FeedHandler::get_first_contiguous_index() const {
   return progress != progress_.end() ? std::optional(progress->second.first_contiguous_index) : std::nullopt;
 }
 
-std::optional<FeedHandler::Restatement> FeedHandler::find_restatement() const {
-  const auto entry = progress_.find(context_.truth.feed.get_run_index());
-  if (entry == progress_.end()) return std::nullopt;
-  const Progress& progress = entry->second;
-  return progress.restatement && progress.restatement->index == progress.first_contiguous_index ? progress.restatement
-                                                                                                : std::nullopt;
+std::optional<std::uint64_t> FeedHandler::find_snapshot_sequence() const {
+  const auto progress = progress_.find(context_.truth.feed.get_run_index());
+  return progress != progress_.end() ? progress->second.snapshot_sequence : std::nullopt;
 }
 
 FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
@@ -52,8 +59,14 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
   const std::int64_t arrival_ns = planted_bug_ == PlantedBug::kDequeueTimeAsArrival ? now_ns : item.arrival_ns;
   FeedBatch batch{item.session_start_ns, item.first_sequence, item.feed_time_ns,
                   context_.host.get_local_time_ns(arrival_ns), updates_};
-  if (planted_bug_ == PlantedBug::kArrivalAsFeedTime) batch.feed_time_ns = kWallOriginNs + item.arrival_ns;
-  if (has_kind(FaultKind::kUnsequencedFeed)) batch.session_start_ns = private_session_;
+  if (planted_bug_ == PlantedBug::kArrivalAsFeedTime) batch.feed_time_ns += item.arrival_ns - item.send_ns;
+  if (!has_kind(FaultKind::kUnsequencedFeed)) return batch;
+  if (!first_private_sequence_) {
+    first_private_sequence_ = item.first_sequence;
+    context_.truth.feed.add_private_session(private_session_, item.first_sequence);
+  }
+  batch.session_start_ns = private_session_;
+  batch.first_sequence -= *first_private_sequence_ - 1;
   return batch;
 }
 
@@ -70,24 +83,16 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
       item.is_true) {
     context_.truth.ages.record_rewind(context_.host_index, item.run_index);
   }
-  if (item.is_heartbeat() && item.is_true && item.first_sequence == 1 && item.feed_time_ns == kNoFeedTime)
-    record_empty_runs(item, now_ns);
-  FeedItem delivered = item;
-  if (has_kind(FaultKind::kUnsequencedFeed)) delivered.feed_time_ns = kNoFeedTime;
-  const FeedBatch batch = make_batch(delivered, now_ns);
+  const FeedBatch batch = make_batch(item, now_ns);
   const bool is_voided = context_.host.get_local_time_ns(item.arrival_ns) < reset_ns_;
   if (!is_voided && item.session_start_ns < context_.host.get_wall_time_ns() + kSecondNs) record_lowest_item(item);
-  // The publisher learns an item's delay only when the arbiter releases it.
   const bool is_held = arbiter_ && (!progress_.contains(item.run_index) || now_ns < hold_end_ns_ ||
                                     item.first_sequence > progress_.at(item.run_index).end_sequence);
   if (is_held && now_ns >= hold_end_ns_) hold_end_ns_ = now_ns + kHoldTimeoutNs;
-  context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(),
-                                      is_held ? now_ns + kHoldTimeoutNs + kHoldResolutionNs : now_ns);
   if (planted_bug_ == PlantedBug::kHandlerDropsMessages && context_.random.draw_percent(1)) {
     record_progress(item);
   } else if (arbiter_) {
     if (!arbitrate_datagram(batch, now_ns)) return false;
-    held_items_.emplace_back(now_ns, delivered);
     record_progress(item);
   } else if (item.end_index > item.begin_index && item.is_true && context_.host.take_message_loss()) {
     lose_item(item, batch);
@@ -98,13 +103,13 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
     const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
     const FeedPosition previous_position = admission.get_position();
+    poll_snapshot_channel(item, false, now_ns);
     publish_item(item, batch);
-    follow_next_session(item, previous_position);
     // A reset that preceded the process voids none of its items.
     if (is_voided && previous_position != end && admission.get_position() == end) record_lowest_item(item);
+    poll_snapshot_channel(item, true, now_ns);
   }
-  if (const bool is_clock_reset = follow_clock_reset(); follow_reset() || is_clock_reset)
-    context_.truth.ages.record_delivery(context_.host_index, delivered, context_.host.get_wall_error_ns(), now_ns);
+  follow_reset();
   return true;
 }
 
@@ -133,10 +138,9 @@ void FeedHandler::record_progress(const FeedItem& item) {
   Progress& progress = progress_[item.run_index];
   if (item.end_sequence <= progress.end_sequence) return;
   // A publisher cannot know that a jump at the start of a run skipped no update.
-  const bool follows_loss = std::exchange(has_loss_before_session_, false);
-  if (item.first_sequence != progress.end_sequence || follows_loss) {
+  if (item.first_sequence > progress.end_sequence) {
     progress.first_contiguous_index = std::max<std::uint64_t>(item.begin_index, 1);
-    progress.restatement.reset();
+    progress.snapshot_sequence.reset();
   }
   progress.end_sequence = item.end_sequence;
   progress.end_index = item.end_index;
@@ -163,17 +167,7 @@ void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
     };
     if (std::ranges::any_of(lowest_items_ | std::views::values, is_withheld)) continue;
     context_.host.publish(*batch);
-    if (!batch->updates.empty()) record_session(*batch);
   }
-}
-
-void FeedHandler::record_session(const FeedBatch& batch) {
-  // A conflict can leave the state empty, which ends no session.
-  if (is_empty(context_.host.get_publisher()->get_admission().get_position())) return;
-  if (batch.session_start_ns > context_.host.get_wall_time_ns() + kSecondNs ||
-      batch.arrival_time_ns < forgotten_until_ns_)
-    return;
-  context_.truth.ages.record_session(context_.host_index, batch.session_start_ns);
 }
 
 bool FeedHandler::withhold_item(const FeedItem& item) {
@@ -206,12 +200,6 @@ bool FeedHandler::continues_other_run(const FeedItem& item) const {
 }
 
 void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
-  const auto progress = progress_.find(item.run_index);
-  const bool has_missed_messages =
-      item.is_true && item.first_sequence > (progress != progress_.end() ? progress->second.end_sequence : 1);
-  std::optional<Restatement> restatement;
-  if (has_missed_messages && !item.is_heartbeat() && has_kind(FaultKind::kLateJoins))
-    restatement = restate_after_loss(item);
   if (uses_batches_) {
     context_.host.publish(batch);
   } else if (item.is_heartbeat()) {
@@ -220,19 +208,7 @@ void FeedHandler::publish_item(const FeedItem& item, const FeedBatch& batch) {
   } else {
     publish_messages(item, batch);
   }
-  if (!item.is_heartbeat()) record_session(batch);
   record_progress(item);
-  if (restatement && progress_.contains(item.run_index)) progress_[item.run_index].restatement = restatement;
-}
-
-FeedHandler::Restatement FeedHandler::restate_after_loss(const FeedItem& item) {
-  Restatement restatement{.index = item.begin_index, .time_ns = item.arrival_ns};
-  for (std::uint32_t index = 0; index < context_.truth.feed.get_symbol_count(); ++index) {
-    if (!has_kind(FaultKind::kSplitRestatements) || index % 3 != context_.host_index)
-      restatement.symbol_indexes.push_back(index);
-  }
-  restate_symbols({item.run_index, item.begin_index}, item.first_sequence, restatement.symbol_indexes);
-  return restatement;
 }
 
 void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch) {
@@ -241,104 +217,95 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
   for (std::uint64_t sequence = item.first_sequence; sequence < item.end_sequence; ++sequence) {
     const std::uint64_t begin_index = index;
     while (index < item.end_index && run.get_entry(index).sequence == sequence) ++index;
-    context_.host.publish(FeedMessage{batch.session_start_ns, sequence, batch.feed_time_ns, batch.arrival_time_ns,
-                                      batch.updates.subspan(begin_index - item.begin_index, index - begin_index)});
+    const std::uint64_t update_count = run.get_entry(begin_index).is_placeholder ? 0 : index - begin_index;
+    context_.host.publish(FeedMessage{batch.session_start_ns, batch.first_sequence + (sequence - item.first_sequence),
+                                      batch.feed_time_ns, batch.arrival_time_ns,
+                                      batch.updates.subspan(begin_index - item.begin_index, update_count)});
   }
 }
 
-void FeedHandler::record_loss(const FeedPosition& position) {
-  loss_position_ = position;
-  context_.truth.stated_losses.push_back(position);
-}
-
-// A loss that follows a later session's heartbeat is that session's too (docs/publishing.md). It is recorded when the
-// publisher enters that session, so check_stated_losses requires its feed gap.
-void FeedHandler::follow_next_session(const FeedItem& item, const FeedPosition& previous_position) {
-  const FeedPosition& position = context_.host.get_publisher()->get_admission().get_position();
-  const auto session_id = static_cast<std::uint64_t>(item.session_start_ns);
-  if (session_id == position.session_id && session_id == lossy_session_id_)
-    record_loss({std::exchange(lossy_session_id_, 0), item.first_sequence});
-  if (!item.is_heartbeat()) {
-    if (position != previous_position) next_session_id_ = 0;
-  } else if (position.session_id != 0 && session_id > position.session_id &&
-             is_possible_session_start(item.session_start_ns, context_.host.get_wall_time_ns())) {
-    next_session_id_ = session_id;
-  }
-}
-
-void FeedHandler::state_loss() {
-  if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
-  record_loss(context_.host.get_publisher()->get_admission().get_position());
-  has_loss_before_session_ = loss_position_.session_id == 0;
-  if (next_session_id_ > loss_position_.session_id) lossy_session_id_ = next_session_id_;
-  context_.host.report_feed_loss();
-}
-
-// Either the calls are refused, or the handler passes the messages without their updates and reports that.
+// The calls are refused, or the handler reports a loss. It then skips the messages, or passes them without content.
 void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
+  const auto report_loss = [&] {
+    if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+  };
+  const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
   if (context_.random.draw_percent(40)) {
     batch.arrival_time_ns += kSecondNs;
     publish_messages(item, batch);
   } else {
-    FeedItem empty_item = item;
-    empty_item.end_index = item.begin_index;
-    // The report precedes the messages, which would otherwise vouch for the state. It applies to the current session.
-    state_loss();
-    const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
-    if (context_.host.get_publisher()->get_admission().get_position() == position) {
+    report_loss();  // It precedes the messages, which would otherwise vouch for the state.
+    if (context_.host.get_publisher()->get_admission().get_position() == position && context_.random.draw_percent(50)) {
       for (std::uint64_t sequence = item.first_sequence; sequence < item.end_sequence; ++sequence)
         context_.truth.emptied_messages.emplace(context_.host_index, item.run_index, sequence);
-      publish_messages(empty_item, batch);
-      state_loss();
+      std::ranges::fill(updates_, make_invalidation(0, 0, 0));
+      publish_messages(item, batch);
+      report_loss();
     }
   }
   last_run_index_.reset();
   for (auto& [run_index, progress] : progress_) {
     progress.first_contiguous_index = std::max<std::uint64_t>(progress.end_index, 1);
-    progress.restatement.reset();
+    progress.snapshot_sequence.reset();
   }
 }
 
-void FeedHandler::restate_symbols(const Cursor& cursor, std::uint64_t next_sequence,
-                                  std::span<const std::uint32_t> symbol_indexes) {
+// The channel's snapshot is at one of the run's last items, so it can be ahead of the line or behind it. Now and then
+// the handler offers one that is not needed.
+void FeedHandler::poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns) {
   const FeedModel& feed = context_.truth.feed;
-  const FeedRun& run = feed.get_run(cursor.run_index);
-  const std::uint64_t index = planted_bug_ == PlantedBug::kOldRestatement ? cursor.index / 2 : cursor.index;
-  std::vector<Update> updates;
-  for (const std::uint32_t symbol_index : symbol_indexes) run.restate_symbol(symbol_index, index, updates);
-  for (Update& update : updates) update = feed.normalize_update(update, context_.host_index);
-  context_.host.publish(FeedRestatement{run.get_session_start_ns(), next_sequence, updates});
-}
-
-// A heartbeat without a feed time vouches for the empty state of every run with its session start.
-void FeedHandler::record_empty_runs(FeedItem item, std::int64_t now_ns) {
-  for (const Cursor& cursor :
-       context_.truth.feed.find_cursors({static_cast<std::uint64_t>(item.session_start_ns), 1})) {
-    item.run_index = cursor.run_index;
-    context_.truth.ages.record_delivery(context_.host_index, item, context_.host.get_wall_error_ns(), now_ns);
+  Random& random = context_.random;
+  if (!has_kind(FaultKind::kHandlerSnapshots) || !item.is_true || now_ns < next_snapshot_ns_ ||
+      item.run_index != feed.get_run_index() || !random.draw_percent(50)) {
+    return;
   }
+  next_snapshot_ns_ = now_ns + random.draw(0, random.choose({1, 40}) * kMillisecondNs);
+  const auto progress = progress_.find(item.run_index);
+  const bool is_at_start = progress == progress_.end() && item.first_sequence == 1;
+  if (is_at_start || (!context_.host.get_publisher()->needs_snapshot() && !random.draw_percent(10))) return;
+  // A snapshot has no feed time, so only a message can show which use of a session start it belongs to.
+  if (has_kind(FaultKind::kReusedSession)) {
+    const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
+    if (is_published && !item.is_heartbeat() && context_.host.get_publisher()->get_admission().get_position() == end)
+      load_snapshot(item.run_index, item.end_sequence);
+    return;
+  }
+  const std::vector<FeedItem>& items = feed.get_run().get_sent_items();
+  if (items.empty() || random.draw_percent(50))
+    return load_snapshot(item.run_index, is_published ? item.end_sequence : item.first_sequence);
+  load_snapshot(item.run_index, items.rbegin()[random.draw_index(std::min<std::size_t>(items.size(), 3))].end_sequence);
 }
 
-// A publisher can learn of a reset inside any call.
+void FeedHandler::load_snapshot(std::uint32_t run_index, std::uint64_t next_sequence) {
+  const FeedModel& feed = context_.truth.feed;
+  const FeedRun& run = feed.get_run(run_index);
+  const std::uint64_t index = run.find_index({0, next_sequence}).value_or(0);
+  if (next_sequence == 1) return;
+  std::vector<Update> updates;
+  for (const std::uint32_t symbol_index : get_snapshot_symbols(feed, next_sequence))
+    run.restate_symbol(symbol_index, planted_bug_ == PlantedBug::kOldSnapshot ? index / 2 : index, updates);
+  for (Update& update : updates) update = feed.normalize_update(update, context_.host_index);
+  if (context_.host.publish(FeedSnapshot{run.get_session_start_ns(), next_sequence, updates}) !=
+      PublishResult::kAccepted)
+    return;
+  progress_[run_index] = {next_sequence, index, std::max<std::uint64_t>(index, 1), next_sequence};
+}
+
 bool FeedHandler::follow_reset() {
-  const std::uint64_t reset_count = context_.host.get_publisher()->get_admission().get_reset_count();
-  if (std::exchange(reset_count_, reset_count) == reset_count) return false;
+  const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
+  const auto [generation, position] = admission.get_version();
+  // In the earlier generation, it may have had to refuse the feed's session.
+  if (std::exchange(generation_, generation) != generation &&
+      std::cmp_not_equal(position.session_id, context_.truth.feed.get_run().get_session_start_ns())) {
+    forget_feed();
+  }
+  if (std::exchange(reset_count_, admission.get_reset_count()) == admission.get_reset_count()) return false;
   if (arbiter_) arbiter_->forget_positions();
-  context_.truth.ages.forget_process(context_.host_index);
+  context_.truth.ages.record_restart(context_.host_index);
   forget_feed();
   lowest_items_.clear();
   arbitrated_ends_.clear();
-  loss_position_ = {};
   reset_ns_ = context_.host.read_time_ns();
-  return true;
-}
-
-bool FeedHandler::follow_clock_reset() {
-  const std::uint32_t step_count = context_.host.get_publisher()->get_admission().make_mark().step_count;
-  if (std::exchange(step_count_, step_count) >= step_count ||
-      context_.truth.clock_reset_hosts.erase(context_.host_index) == 0)
-    return false;
-  context_.truth.ages.forget_best_delay(context_.host_index);
   return true;
 }
 
@@ -347,26 +314,17 @@ void FeedHandler::poll(std::int64_t now_ns) {
   follow_reset();
   // The publisher reads its wall clock when an item leaves the arbiter.
   const std::int64_t wall_error_ns = context_.host.get_wall_error_ns();
-  if (std::exchange(wall_error_ns_, wall_error_ns) > wall_error_ns) {
-    for (const auto& [time_ns, item] : held_items_)
-      context_.truth.ages.record_delivery(context_.host_index, item, wall_error_ns, now_ns);
-    if (wall_error_ns < -kSecondNs && hold_end_ns_ + kHoldResolutionNs > last_poll_ns_) forget_feed();
+  if (std::exchange(wall_error_ns_, wall_error_ns) > wall_error_ns && wall_error_ns < -kSecondNs &&
+      hold_end_ns_ + kHoldResolutionNs > last_poll_ns_) {
+    forget_feed();
   }
   last_poll_ns_ = now_ns;
-  while (!held_items_.empty() && held_items_.front().first < now_ns - 2 * kHoldTimeoutNs) held_items_.pop_front();
   if (arbiter_) drain_arbiter(local_now_ns);
-  follow_clock_reset();
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
-  if (progress == progress_.end()) return;
+  if (progress == progress_.end() || planted_bug_ != PlantedBug::kInventedHeartbeats) return;
   const auto& [run_index, position] = *progress;
-  if (planted_bug_ == PlantedBug::kInventedHeartbeats) {
-    context_.host.publish(FeedHeartbeat{context_.truth.feed.get_run(run_index).get_session_start_ns(),
-                                        position.end_sequence, kNoFeedTime, local_now_ns});
-  }
-  if (!has_kind(FaultKind::kTimedRestatements) || now_ns < next_restatement_ns_) return;
-  next_restatement_ns_ = now_ns + context_.random.draw(0, 3 * kMillisecondNs);
-  restate_symbols({run_index, position.end_index}, position.end_sequence,
-                  std::array{restated_symbol_index_++ % context_.truth.feed.get_symbol_count()});
+  context_.host.publish(FeedHeartbeat{context_.truth.feed.get_run(run_index).get_session_start_ns(),
+                                      position.end_sequence, kNoFeedTime, local_now_ns});
 }
 
 }  // namespace furlong::simulation

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "simulation/clock_prober.hpp"
 #include "simulation/feed_handler.hpp"
 
 namespace furlong::simulation {
@@ -23,11 +24,9 @@ class FeedLine {
   explicit FeedLine(const FeedHandler::Context& context);
 
   // Returns the time at which the item's last copy reaches the host, unless it is lost.
-  std::int64_t send_item(FeedItem item);
+  std::int64_t send_item(FeedItem item, std::int64_t now_ns);
   // Call it before each step of the host.
   void deliver_items(std::int64_t now_ns);
-  // The publisher has discarded what it knew of the feed.
-  void forget_feed();
 
   // Null unless the publisher runs.
   [[nodiscard]] const FeedHandler* get_handler() const { return handler_.get(); }
@@ -39,6 +38,7 @@ class FeedLine {
   std::int64_t loss_percent = 0;
   std::int64_t loss_end_ns = 0;
   std::vector<Link> links;
+  ProbePath probe_path;
   std::int64_t rewind_percent = 70;  // Of restarts, with FaultKind::kRewinds.
   PlantedBug planted_bug = PlantedBug::kNone;
 
@@ -49,12 +49,10 @@ class FeedLine {
 
   FeedHandler::Context context_;
   std::uint64_t process_count_ = 0;
-  std::uint64_t segment_count_ = 0;
-  bool was_void_ = false;  // In the previous step, the host had a state from before a reset.
-  bool is_forgetting_ = false;
   // These end with the publisher's process.
   std::deque<FeedItem> socket_;
   std::unique_ptr<FeedHandler> handler_;
+  std::optional<ClockProber> prober_;
 };
 
 }  // namespace furlong::simulation

@@ -8,29 +8,23 @@ namespace furlong::simulation {
 
 struct World;
 
-// Resets the feed some time after a publisher has a conflict, or after any process has followed a wrong session. Resets
-// the clock some time after a publisher mistakes a step of the source's clock for a delay.
+// Resets the feed some time after a publisher has a conflict, or after any process has followed a wrong session.
 class FeedOperator {
  public:
   void step(World& world);
-  void reset_feed(World& world);
-  void reset_clock(World& world);
+  // The publisher on host_index must be able to publish.
+  void reset_feed(World& world, std::uint32_t host_index);
   // No reset happens before end_ns.
   void suspend_until(std::int64_t end_ns) { suspended_until_ns_ = std::max(suspended_until_ns_, end_ns); }
 
   [[nodiscard]] bool is_reset_pending() const { return reset_due_ns_.has_value(); }
   [[nodiscard]] std::uint64_t get_reset_count() const { return reset_count_; }
-  [[nodiscard]] std::uint64_t get_clock_reset_count() const { return clock_reset_count_; }
   [[nodiscard]] std::int64_t get_last_reset_ns() const { return last_reset_ns_; }
 
  private:
-  void finish_command(std::int64_t now_ns);
-
   std::int64_t suspended_until_ns_ = 0;
   std::optional<std::int64_t> reset_due_ns_;
   std::uint64_t reset_count_ = 0;
-  std::uint64_t clock_reset_count_ = 0;
-  std::int64_t late_until_ns_ = 0;
   std::int64_t last_reset_ns_ = 0;
 };
 

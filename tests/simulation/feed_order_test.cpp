@@ -34,8 +34,7 @@ TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
   world_.truth.allows_feed_gaps = true;
   world_.feed_operator.suspend_until(kNeverNs);
   const std::int64_t first_start_ns = world_.feed.get_run().get_session_start_ns();
-  world_.hosts[kPrimary]->reset_feed();
-  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 1;
+  world_.feed_operator.reset_feed(world_, kPrimary);
   world_.run_for(300 * kMillisecondNs);
   isolate_host(kPrimary, 1500 * kMillisecondNs);
   world_.hosts[kStandby]->crash_writer(kNeverNs);
@@ -46,15 +45,14 @@ TEST_F(FeedOrder, ResetThatAWipedHostLearnsAgainDoesNotTakeItsReadersBack) {
   world_.run_for(1490 * kMillisecondNs);
   ReaderChecker& reader = *world_.readers.front();
   ASSERT_TRUE(reader.is_live()) << world_.log;
-  ASSERT_EQ(world_.hosts[kPrimary]->get_admission_times().reset_ms, 0);
+  ASSERT_EQ(world_.hosts[kPrimary]->get_position().feed_generation, 0);
 
   world_.feed.start_session(first_start_ns + kSecondNs);
   world_.run_for(kSecondNs);
-  EXPECT_NE(world_.hosts[kPrimary]->get_admission_times().reset_ms, 0);
+  EXPECT_NE(world_.hosts[kPrimary]->get_position().feed_generation, 0);
   reader.step(world_.now_ns);  // Selects its clock.
   EXPECT_FALSE(reader.is_live());
-  world_.hosts[kPrimary]->reset_feed();
-  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 2;
+  world_.feed_operator.reset_feed(world_, kPrimary);
   world_.run_for(kSecondNs);
   EXPECT_TRUE(reader.is_live());
 }
@@ -65,22 +63,6 @@ TEST_F(FeedOrder, HeldFeedIsStaleUntilItIsTimelyAgain) {
   for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 0);
   EXPECT_LT(wait_until_live(first_epoch_), 25 * kMillisecondNs);
   EXPECT_EQ(get_total(Counter::kTakeovers), 1U);
-}
-
-TEST_F(FeedOrder, ClockResetAfterACorrectedSourceClockOutlastsARestart) {
-  world_.feed.clock_error_ns = 50 * kMillisecondNs;
-  world_.run_for(200 * kMillisecondNs);
-  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
-  world_.feed.clock_error_ns = 0;
-  world_.run_for(50 * kMillisecondNs);
-  world_.feed_operator.reset_clock(world_);
-  world_.run_for(5 * kMillisecondNs);
-  EXPECT_TRUE(are_plain_readers_live(first_epoch_));
-  world_.run_for(300 * kMillisecondNs);
-  world_.hosts[kPrimary]->crash_writer(kNeverNs);
-  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
-  EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
-  EXPECT_EQ(world_.feed_operator.get_clock_reset_count(), 1U);
 }
 
 TEST_F(FeedOrder, SeriesOfLossesWithoutAnUpdateIsOneGap) {
@@ -108,29 +90,6 @@ TEST_F(FeedOrder, ConflictStaysNamedAfterThePublishersHaveCrashed) {
   }
 }
 
-TEST_F(FeedOrder, StandbyThatMissedAStepOfTheSourceClockLearnsOfIt) {
-  world_.feed_operator.suspend_until(kNeverNs);
-  world_.truth.allows_feed_gaps = true;
-  world_.feed.clock_error_ns = 50 * kMillisecondNs;
-  world_.run_for(200 * kMillisecondNs);
-  world_.feed_lines[kStandby].loss_percent = 100;
-  world_.feed_lines[kStandby].loss_end_ns = world_.now_ns + 100 * kMillisecondNs;
-  world_.feed.clock_error_ns = 0;
-  world_.run_for(50 * kMillisecondNs);
-  world_.feed_operator.reset_clock(world_);
-  world_.run_for(250 * kMillisecondNs);
-  EXPECT_EQ(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 0);
-}
-
-TEST_F(FeedOrder, SlowerStandbyGetsTheBestDelayAgainAfterTheSourceClockStepsAhead) {
-  delay_feed(kStandby, 20 * kMillisecondNs);
-  for (int count = 0; count < 10; ++count) {
-    world_.feed.clock_error_ns += 50 * kMillisecondNs;
-    world_.run_for(60 * kMillisecondNs);
-    ASSERT_GT(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 13 * kMillisecondNs);
-  }
-}
-
 TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
   world_.network.impair({kNeverNs, 1U << kPrimary, ~(1U << kPrimary), Impairment::kAll, 100});
   world_.run_for(5 * kSecondNs);
@@ -138,18 +97,17 @@ TEST_F(FeedOrder, OneWayLinkFailureCausesNoRepeatedElections) {
   EXPECT_EQ(get_total(Counter::kTakeovers), 2U);
 }
 
-void remove_max_delay(ClusterConfig& config) { config.max_feed_delay_ns = 0; }
-using NoFeedDelay = FailoverFixture<remove_max_delay>;
-
-TEST_F(NoFeedDelay, CorrectedSourceClockNeedsOnlyAClockReset) {
-  world_.feed_operator.suspend_until(kNeverNs);
-  world_.feed.clock_error_ns = 30 * kMillisecondNs;
-  world_.run_for(200 * kMillisecondNs);
-  world_.feed.clock_error_ns = 10 * kMicrosecondNs;
-  world_.run_for(35 * kMillisecondNs);
-  world_.feed_operator.reset_clock(world_);
-  world_.run_for(5 * kMillisecondNs);
+TEST_F(FeedOrder, CorrectedSourceClockNeedsNoOperator) {
+  world_.feed.clock_error_ns = 50 * kMillisecondNs;
+  expect_nothing_fresh_for(200 * kMillisecondNs);
+  world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
+  world_.feed.clock_error_ns = 0;
+  world_.run_for(55 * kMillisecondNs);
   EXPECT_TRUE(are_plain_readers_live(first_epoch_));
+  world_.run_for(300 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(kNeverNs);
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), 80 * kMillisecondNs);
+  EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
 }
 
 template <typename Fixture>
@@ -161,11 +119,10 @@ TYPED_TEST(AnyFeedPath, ReusedSessionStartIsStaleUntilOneReset) {
   World& world = this->world_;
   world.feed_operator.suspend_until(world.now_ns + 2 * kSecondNs);
   world.feed.start_session(world.feed.get_run().get_session_start_ns());
-  // For 100 ms after the reset, a message may be a late copy from before it.
-  this->expect_nothing_fresh_for(2090 * kMillisecondNs);
-  world.run_for(20 * kMillisecondNs);
+  this->expect_nothing_fresh_for(1996 * kMillisecondNs);
+  world.run_for(50 * kMillisecondNs);
   const std::optional<Epoch> epoch = world.find_settled_epoch();
-  EXPECT_GT(epoch, this->first_epoch_);
+  EXPECT_GT(epoch, this->first_epoch_) << world.log;
   world.run_for(kSecondNs);
   EXPECT_EQ(world.find_settled_epoch(), epoch);
   EXPECT_EQ(world.feed_operator.get_reset_count(), 1U);
@@ -190,8 +147,7 @@ TEST_F(UdpFeed, StreamWhoseMessagesHaveNoMarkIsNotContinuedFromASnapshot) {
   world_.feed_operator.suspend_until(kNeverNs);
   world_.feed.start_session();
   world_.quiet_market_end_ns = world_.now_ns + 300 * kMillisecondNs;
-  world_.hosts[kPrimary]->reset_feed();
-  world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = 1;
+  world_.feed_operator.reset_feed(world_, kPrimary);
   world_.run_for(299 * kMillisecondNs);
 
   const std::uint32_t active_index = world_.truth.epoch_hosts.rbegin()->second;
@@ -244,24 +200,22 @@ TEST_F(FeedOrder, LinkedStandbyThatHasShownNoInstrumentIdIsNotReady) {
 
 using UntimedHeartbeats = FailoverFixture<keep_config, kUntimedHeartbeats>;
 
-TEST_F(UntimedHeartbeats, DoNotHideAStandbysDelayInABusyMarket) {
+TEST_F(UntimedHeartbeats, DoNotHideADelayInABusyMarket) {
   for (const std::uint32_t host_index : {kPrimary, kStandby}) delay_feed(host_index, 20 * kMillisecondNs);
-  world_.run_for(40 * kMillisecondNs);
-  for (int step = 0; step < 100; ++step) {
-    world_.step();
-    ASSERT_GT(world_.hosts[kStandby]->get_publisher()->get_admission().get_excess_delay_ns(), 0);
-  }
+  expect_nothing_fresh_for(kSecondNs);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;
 }
 
 TEST_F(FeedOrder, MessageThatIsOlderThanTheHeartbeatBeforeItIsAConflict) {
-  world_.truth.allows_feed_gaps = true;
+  world_.truth.allows_feed_gaps = world_.truth.defers_liveness_violations = true;  // The model has no such message.
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(200 * kMillisecondNs);
   Host& host = *world_.hosts[kPrimary];
   const FeedRun& run = world_.feed.get_run();
   const std::int64_t feed_time_ns = world_.feed.get_clock_ns() - 100 * kMillisecondNs;
   host.publish(FeedMessage{run.get_session_start_ns(), run.get_next_sequence(), feed_time_ns, host.read_time_ns(), {}});
-  EXPECT_TRUE(host.get_publisher()->get_admission().has_conflict());
+  world_.run_for(2 * kMillisecondNs);
+  EXPECT_EQ(get_count(kPrimary, Counter::kFeedConflict), 1U);
 }
 
 TEST_F(FeedOrder, StandbyFindsAReusedSessionStartInAMarkThatFollowsItsMessages) {
@@ -277,9 +231,9 @@ TEST_F(FeedOrder, StandbyFindsAReusedSessionStartInAMarkThatFollowsItsMessages) 
   world_.feed.start_session(world_.feed.get_run().get_session_start_ns());
   world_.run_for(20 * kMillisecondNs);
   world_.quiet_market_end_ns = kNeverNs;
-  ASSERT_FALSE(standby.get_publisher()->get_admission().has_conflict());
+  ASSERT_EQ(get_count(kStandby, Counter::kFeedConflict), 0U);
   world_.run_for(100 * kMillisecondNs);
-  EXPECT_TRUE(standby.get_publisher()->get_admission().has_conflict());
+  EXPECT_EQ(get_count(kStandby, Counter::kFeedConflict), 1U);
 }
 
 TEST_F(FeedOrder, FirstMessageOfASessionIsPublishedWithAFeedMark) {
@@ -309,7 +263,7 @@ class RewindingStandby : public ClusterFixture {
   RewindingStandby() : ClusterFixture(make_config(), {kRewinds}) {}
 };
 
-TEST_F(RewindingStandby, DoesNotReplaceAStreamWhoseFeedGapWasRepaired) {
+TEST_F(RewindingStandby, ReplacesAStreamWithAFeedGapOnce) {
   world_.truth.allows_feed_gaps = true;
   world_.feed.get_run().stop_defining();
   for (FeedLine& line : world_.feed_lines) {
@@ -317,20 +271,19 @@ TEST_F(RewindingStandby, DoesNotReplaceAStreamWhoseFeedGapWasRepaired) {
     line.loss_percent = line.rewind_percent = 100;
   }
   world_.run_for(300 * kMillisecondNs);
-  ASSERT_GT(world_.hosts[kPrimary]->get_position().complete_from, 1U);
+  ASSERT_GT(world_.hosts[kPrimary]->get_position().coverage.complete_from, 1U);
   const std::uint64_t gap_count = world_.readers.back()->get_gap_count();
   world_.hosts[kStandby]->crash_writer(world_.now_ns + 10 * kMillisecondNs);
   world_.run_for(500 * kMillisecondNs);
-  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
-  EXPECT_TRUE(world_.hosts[kStandby]->get_publisher()->is_ready());
-  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
-  EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 500 * kMillisecondNs);
-  EXPECT_EQ(world_.readers.back()->get_gap_count(), gap_count);
+  EXPECT_EQ(world_.find_settled_epoch(), world_.hosts[kStandby]->get_active_epoch());
+  EXPECT_EQ(world_.hosts.back()->get_position().coverage, FeedCoverage{});
+  EXPECT_EQ(world_.readers.back()->get_gap_count(), gap_count + 1);
+  EXPECT_EQ(world_.count_ready_standbys(), 1U);
 }
 
-using RestatingHandlers = FailoverFixture<keep_config, kVariableMessages, kLateJoins, kTimedRestatements>;
+using HandlersWithSnapshots = FailoverFixture<keep_config, kVariableMessages, kHandlerSnapshots>;
 
-TEST_F(RestatingHandlers, LateJoinerBecomesReadyAndContinuesTheStream) {
+TEST_F(HandlersWithSnapshots, LateJoinerBecomesReadyAndContinuesTheStream) {
   world_.hosts[kStandby]->crash_writer(world_.now_ns + 100 * kMillisecondNs);
   world_.hosts[kStandby]->wipe_segment();
   world_.run_for(400 * kMillisecondNs);
@@ -383,7 +336,7 @@ TEST_F(HandlersWithOwnIds, DoNotContinueWhatTheOtherAddedToTheirEmptyTable) {
   world_.feed_operator.suspend_until(kNeverNs);
   world_.quiet_market_end_ns = world_.now_ns + 400 * kMillisecondNs;
   world_.feed.start_session();
-  world_.hosts[kPrimary]->reset_feed();
+  world_.feed_operator.reset_feed(world_, kPrimary);
   world_.run_for(200 * kMillisecondNs);
   request_handover(kPrimary);
   world_.run_for(200 * kMillisecondNs);

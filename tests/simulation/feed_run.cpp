@@ -40,7 +40,6 @@ FeedRun::FeedRun(Random& random, std::uint32_t max_instruments, FaultKinds kinds
 }
 
 FeedItem FeedRun::take_item(std::int64_t clock_ns, std::int64_t now_ns) {
-  if (clock_ns < next_item_.feed_time_ns) ++next_item_.standstill_count;
   next_item_.feed_time_ns = std::max(next_item_.feed_time_ns, clock_ns);
   next_item_.end_sequence = next_sequence_;
   next_item_.end_index = get_size();
@@ -60,9 +59,9 @@ std::uint64_t FeedRun::draw_sequence() {
   if (!kinds_.contains(FaultKind::kVariableMessages)) return next_sequence_++;
   const std::uint64_t last_sequence = next_sequence_ - 1;
   const bool has_single_update = get_size() > next_item_.begin_index && entries_.back().sequence == last_sequence &&
+                                 !entries_.back().is_placeholder &&
                                  (get_size() == 1 || entries_[get_size() - 2].sequence != last_sequence);
   if (has_single_update && random_.draw_percent(50)) return last_sequence;
-  next_sequence_ += random_.choose({0U, 0U, 1U, 3U});
   return next_sequence_++;
 }
 
@@ -79,7 +78,6 @@ void FeedRun::append_entry(FeedEntry entry, const TrueState& state) {
 Update FeedRun::draw_quote(std::uint32_t instrument_id, TrueState& state) {
   const std::int64_t serial = get_serial();
   state.existing_fields |= kQuoteValid;
-  state.quote_time_ns = serial;
   state.quote = {serial - 1000, random_.draw_percent(2) ? kNoPrice : serial, random_.draw_index(100),
                  random_.draw_index(100)};
   return make_quote(instrument_id, serial, state.quote);
@@ -146,7 +144,24 @@ void FeedRun::generate_bad_update(std::uint32_t symbol_index) {
   append_entry(entry, state);
 }
 
+void FeedRun::generate_empty_messages(std::uint64_t count) {
+  for (; count != 0; --count)
+    entries_.push_back({make_invalidation(0, 0, 0), FeedEntry::kNoSymbol, false, next_sequence_++, true});
+}
+
+void FeedRun::generate_gap_update() {
+  for (std::uint32_t symbol_index = 0; symbol_index < get_symbol_count(); ++symbol_index) {
+    TrueState state = get_last_state(symbol_index);
+    if (!state.is_defined() || symbol_index == suspended_symbol_index_ || random_.draw_percent(50)) continue;
+    static_cast<void>(draw_market_update(ids_[symbol_index], state));
+    history_[symbol_index].push_back({get_size(), ids_[symbol_index], state});
+  }
+  entries_.push_back({{.kind = UpdateKind::kFeedGap}, FeedEntry::kNoSymbol, false, next_sequence_++});
+  gap_end_index_ = get_size();
+}
+
 void FeedRun::generate_event() {
+  if (kinds_.contains(FaultKind::kVariableMessages)) generate_empty_messages(random_.choose({0U, 0U, 0U, 1U, 3U}));
   // The minimum of two draws skews the traffic, so that some symbols are defined late.
   const std::uint32_t first_draw = random_.draw_index(get_symbol_count());
   const std::uint32_t symbol_index = std::min(first_draw, random_.draw_index(get_symbol_count()));
@@ -200,20 +215,6 @@ void FeedRun::restate_symbol(std::uint32_t symbol_index, std::uint64_t index, st
   restate_field(make_trade_summary(instrument_id, state.trade_time_ns, {state.last_trade, state.volume}));
 }
 
-std::vector<Update> FeedRun::get_current_values(std::uint32_t symbol_index, std::uint64_t index) const {
-  std::vector<Update> updates;
-  restate_symbol(symbol_index, index, updates);
-  const TrueState state = get_state(symbol_index, index);
-  for (Update update : std::vector(updates)) {
-    if (update.kind == UpdateKind::kQuote) update.source_time_ns = state.quote_time_ns;
-    if (is_user_kind(update.kind)) update.source_time_ns = state.user_values[get_user_kind_index(update.kind)];
-    if (update.kind == UpdateKind::kTradeSummary && (state.existing_fields & kTradeValid) != 0)
-      update = make_trade(update.instrument_id, state.trade_time_ns, state.last_trade);
-    updates.emplace_back(update).flags |= kRefreshFlag;
-  }
-  return updates;
-}
-
 std::optional<std::uint64_t> FeedRun::find_index(const FeedPosition& position) const {
   if (position.next_sequence == 0 || position.next_sequence > next_sequence_) return std::nullopt;
   const auto first_entry = std::ranges::lower_bound(entries_, position.next_sequence, {}, &FeedEntry::sequence);
@@ -244,8 +245,8 @@ std::vector<std::uint8_t> FeedRun::get_stated_fields(std::uint64_t begin_index, 
     stated_fields[symbol_index] = state.is_defined() ? state.existing_fields : 0;
   }
   for (std::uint64_t index = begin_index; index < end_index; ++index) {
-    const auto& [update, symbol_index, is_applicable, sequence] = entries_[index];
-    // A malformed update can invalidate the restated definition, without which no other table can take a field.
+    const auto& [update, symbol_index, is_applicable, sequence, is_placeholder] = entries_[index];
+    // A malformed update can invalidate the definition that a snapshot had.
     if (!is_applicable && symbol_index != FeedEntry::kNoSymbol && !restated_symbol_indexes.empty())
       stated_fields[symbol_index] = 0;
     if (!is_applicable) continue;

@@ -31,7 +31,6 @@ struct TrueState {
   std::uint8_t optional_fields = 0;
   TradingStatus status = TradingStatus::kUnspecified;
   Quote quote{};
-  std::int64_t quote_time_ns = 0;
   Trade last_trade{kNoPrice, 0};
   std::int64_t trade_time_ns = 0;
   std::uint64_t volume = 0;
@@ -45,10 +44,11 @@ struct TrueState {
 struct FeedEntry {
   static constexpr std::uint32_t kNoSymbol = 0xFFFF'FFFF;  // An instrument that does not fit max_instruments.
 
-  Update update;  // As sent.
+  Update update;
   std::uint32_t symbol_index = kNoSymbol;
-  bool is_applicable = true;   // False if it is malformed or precedes its definition.
-  std::uint64_t sequence = 0;  // Of its message.
+  bool is_applicable = true;    // False if it is malformed or precedes its definition.
+  std::uint64_t sequence = 0;   // Of its message.
+  bool is_placeholder = false;  // Its message has no update, and `update` is what the stream has for it.
 };
 
 // What a sender sends at once: the messages [first_sequence, end_sequence), which have the updates [begin_index,
@@ -61,10 +61,9 @@ struct FeedItem {
   std::uint64_t begin_index = 0;
   std::uint64_t end_index = 0;
   std::int64_t feed_time_ns = 0;
-  std::uint32_t standstill_count = 0;  // How many items of the run had a feed time ahead of the source's clock.
-  bool is_true = true;                 // False if its session start or sequence is not the run's.
-  bool has_altered_quote = false;      // Its last update is a quote, whose bid size is kSizeAlteration too high.
-  bool has_differing_copies = false;   // Some publisher gets it with has_altered_quote.
+  bool is_true = true;                // False if its session start or sequence is not the run's.
+  bool has_altered_quote = false;     // Its last update is a quote, whose bid size is kSizeAlteration too high.
+  bool has_differing_copies = false;  // Some publisher gets it with has_altered_quote.
   std::int64_t send_ns = 0;
   std::int64_t arrival_ns = 0;
 
@@ -80,12 +79,15 @@ class FeedRun {
 
   void generate_event();
   void generate_refresh();
-  void generate_empty_messages(std::uint64_t count) { next_sequence_ += count; }
+  void generate_empty_messages(std::uint64_t count);
+  // Changes some instruments without any update, and then starts a message with a kFeedGap update.
+  void generate_gap_update();
+  void skip_sequences(std::uint64_t count) { next_sequence_ += count; }
   // A quote that is its symbol's last update until resume_symbol. False if the symbol is not defined.
   [[nodiscard]] bool generate_lasting_quote(std::uint32_t symbol_index);
   void resume_symbol() { suspended_symbol_index_.reset(); }
-  // Its feed times follow those of `previous`. While the source's clock stands still, they are later by more than the
-  // default feed.max_delay.
+  // Its feed times follow those of `previous`. While the source's clock stands still, they are later by more than
+  // kFeedTimeJitterNs.
   void follow_run(const FeedRun& previous, std::int64_t clock_ns) {
     const std::int64_t time_ns = previous.next_item_.feed_time_ns;
     next_item_.feed_time_ns = time_ns + (time_ns > clock_ns ? 6 * kMillisecondNs : 1);
@@ -101,6 +103,8 @@ class FeedRun {
   [[nodiscard]] std::int64_t get_session_start_ns() const { return next_item_.session_start_ns; }
   [[nodiscard]] std::uint64_t get_next_sequence() const { return next_sequence_; }
   [[nodiscard]] std::uint32_t get_symbol_count() const { return static_cast<std::uint32_t>(history_.size()); }
+  // After the last kFeedGap update, or 0.
+  [[nodiscard]] std::uint64_t get_gap_end_index() const { return gap_end_index_; }
   [[nodiscard]] std::uint64_t get_size() const { return entries_.size(); }
   [[nodiscard]] const FeedEntry& get_entry(std::uint64_t index) const { return entries_[index]; }
   [[nodiscard]] const std::vector<FeedItem>& get_sent_items() const { return sent_items_; }  // Without heartbeats.
@@ -110,9 +114,7 @@ class FeedRun {
   [[nodiscard]] TrueState get_state(std::uint32_t symbol_index, std::uint64_t index) const;
   // Appends the updates that state all of it.
   void restate_symbol(std::uint32_t symbol_index, std::uint64_t index, std::vector<Update>& updates) const;
-  // The same, and the updates that repeat its quote, last trade and user values with their original source times.
-  [[nodiscard]] std::vector<Update> get_current_values(std::uint32_t symbol_index, std::uint64_t index) const;
-  // By symbol index: the validity bits that the updates [begin_index, end_index) justify alone, after a restatement
+  // By symbol index: the validity bits that the updates [begin_index, end_index) justify alone, after a snapshot
   // of restated_symbol_indexes at begin_index.
   [[nodiscard]] std::vector<std::uint8_t> get_stated_fields(
       std::uint64_t begin_index, std::uint64_t end_index, std::span<const std::uint32_t> restated_symbol_indexes) const;
@@ -153,6 +155,7 @@ class FeedRun {
   std::set<std::uint32_t> displaced_symbol_indexes_;  // Their return is a move.
   std::vector<FeedEntry> entries_;
   std::vector<std::vector<Version>> history_;  // By symbol index.
+  std::uint64_t gap_end_index_ = 0;
   std::uint32_t refresh_index_ = 0;
   std::optional<std::uint32_t> suspended_symbol_index_;
   bool is_defining_ = true;

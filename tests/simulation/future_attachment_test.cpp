@@ -1,7 +1,6 @@
-// A reader whose state a wall clock in the future has dated outlives every segment.
+// A reader whose generation a wall clock in the future has numbered outlives every segment.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -42,7 +41,7 @@ TEST_F(FutureState, IsVoidedByOneResetIfTheReadersClockWasAheadAtItsAttachment) 
   wipe_hosts();
   hosts_.back()->wall_offset_ms = 0;
   reset_feed(102);
-  test_support::expect_failure("reader-attached-in-the-future", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
+  EXPECT_EQ(get_fresh_bid(), 102);
 }
 
 class FutureStateOfOnePublisher : public ScriptedClusterFixture {
@@ -71,7 +70,7 @@ TEST_F(FutureStateOfOnePublisher, IsVoidedByAResetDuringASilentFeedBeforeTheSegm
   }
   run_for(600 * kMillisecondNs);
   send_openings(102);
-  test_support::expect_failure("old-reset-under-wrong-clock", [&] { EXPECT_EQ(get_fresh_bid(), 102); });
+  EXPECT_EQ(get_fresh_bid(), 102);
   hosts_[kPrimary]->reset_feed();
   send_openings(103);
   EXPECT_EQ(get_fresh_bid(), 103);

@@ -59,7 +59,7 @@ TEST_F(HeldSessionStart, LossOfTheFirstMessagesAtTheActivePublisherIsNoFeedGap) 
   world_.feed.start_session();
   lose_feed_messages(kPrimary);
   for (const std::int64_t end_ns = world_.now_ns + 200 * kMillisecondNs; world_.now_ns < end_ns; world_.step())
-    ASSERT_EQ(world_.hosts[kPrimary]->get_position().complete_from, 0U) << world_.log;
+    ASSERT_EQ(world_.hosts[kPrimary]->get_position().coverage.complete_from, 0U) << world_.log;
   expect_settled_on(kStandby);
   expect_complete_state();
 }

@@ -1,5 +1,7 @@
 #include "simulation/host.hpp"
 
+#include <fmt/format.h>
+
 #include <stdexcept>
 
 namespace furlong::simulation {
@@ -32,9 +34,6 @@ class Host::Provider final : public SegmentProvider {
     mapped_ = host_.segment_;
     on_new_segment_();
     return SegmentView(get_bytes(*mapped_));
-  }
-  [[nodiscard]] std::uint64_t get_wall_time_ms() const noexcept override {
-    return to_epoch_time_ms(host_.get_wall_time_ns());
   }
 
  private:
@@ -86,8 +85,10 @@ void Host::publish(const FeedHeartbeat& heartbeat) {
   finish_call(publisher_->get_admission().admit_heartbeat(heartbeat, read_time_ns()));
 }
 
-void Host::publish(const FeedRestatement& restatement) {
-  finish_call(publisher_->get_admission().admit_restatement(restatement, read_time_ns()));
+PublishResult Host::publish(const FeedSnapshot& snapshot) {
+  const PublishResult result = publisher_->get_admission().admit_snapshot(snapshot, read_time_ns());
+  finish_call(PublishResult::kAccepted);
+  return result;
 }
 
 void Host::report_feed_loss() {
@@ -95,8 +96,11 @@ void Host::report_feed_loss() {
   finish_call(PublishResult::kAccepted);
 }
 
-void Host::reset_feed() {
-  publisher_->reset_feed(read_time_ns());
+void Host::reset_feed() { start_generation(&PublisherCore::reset_feed); }
+
+void Host::start_generation(void (PublisherCore::*start)(std::int64_t) noexcept) {
+  (*publisher_.*start)(read_time_ns());
+  started_generations_.push_back(publisher_->get_admission().get_version().generation);
   observe_segment();
 }
 
@@ -117,9 +121,13 @@ void Host::start_writer(std::int64_t now_ns) {
     segment_ = std::make_shared<SegmentMemory>(get_segment_size(geometry) / sizeof(Page) + 1);
     initialize_segment(get_bytes(*segment_), geometry);
   }
+  const bool has_stopped = (SegmentView(get_bytes(*segment_)).read_last_state().flags & kStoppedFlag) != 0;
+  needs_generation_ = is_replay && has_stopped;
   SegmentWriter& writer = writer_.emplace(get_bytes(*segment_));
   ++process_count_;
   last_segment_state_ = writer.get_state();
+  checked_segment_version_ = writer.get_state().get_version();
+  checked_admission_ = {};
   if (!config_.hosts[index_].is_publisher) {
     receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
@@ -128,7 +136,8 @@ void Host::start_writer(std::int64_t now_ns) {
   const PublisherCore::Options options{.get_time_ns = [this] { return read_time_ns(); },
                                        .get_wall_time_ns = [this] { return get_wall_time_ns(); },
                                        .first_sequence = first_sequence_,
-                                       .is_feed_shared = is_feed_shared};
+                                       .is_feed_shared = is_feed_shared,
+                                       .is_replay = is_replay};
   publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer, options, now_ns);
   writer_thread.transport->before_receive = [this] { observe_epoch(); };
   sender_ = std::make_unique<Sender>(start_thread(sender_thread, Port::kSender), writer);
@@ -148,6 +157,7 @@ void Host::step(std::int64_t true_ns) {
   if (true_ns >= writer_thread.paused_until_ns) {
     if (publisher_) step_publisher(now_ns);
     if (receiver_) run_passes(*receiver_loop_, kMaxWriterPassCount);
+    if (receiver_) check_invariants();
   }
   if (sender_ && true_ns >= sender_thread.paused_until_ns) run_passes(*sender_loop_, kMaxSendingPassCount);
   if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting() &&
@@ -159,6 +169,8 @@ void Host::step(std::int64_t true_ns) {
 void Host::step_publisher(std::int64_t now_ns) {
   if (requests_handovers && random_.draw_percent(1)) publisher_->request_handover(now_ns);
   for (int count = 0; count < kMaxWriterPassCount && publisher_loop_->poll(); ++count) observe_segment();
+  if (!publisher_->is_listening(now_ns) && std::exchange(needs_generation_, false))
+    start_generation(&PublisherCore::start_generation);
   observe_segment();
 }
 
@@ -185,7 +197,7 @@ void Host::observe_epoch() {
   if (last_epoch != state.epoch) observe_ended_continuations(last_segment_state_);
   last_segment_state_ = state;
   if (last_epoch == state.epoch || state.clock_bound.valid_until_ns != kMaxTimeNs) return;
-  // One call can also start an epoch and continue it for a late message.
+  // One call can also start an epoch and continue it in a higher generation.
   const Epoch& previous_epoch = state.epoch_start.continuations[0].previous_epoch;
   if (previous_epoch != last_epoch && previous_epoch.incarnation == state.epoch.incarnation) {
     StreamState& previous = started_epochs_.emplace_back(state);
@@ -202,27 +214,28 @@ void Host::observe_epoch() {
 }
 
 void Host::observe_segment() {
-  const StreamState& state = get_stream_state();
-  const Epoch epoch = get_active_epoch();
-  const Epoch previous_epoch = std::exchange(last_active_epoch_, epoch);
   observe_epoch();
-  std::uint64_t position = std::exchange(observed_ring_position_, state.ring_position);
-  if (!records_insertions || epoch == Epoch{}) return;
-  const std::uint64_t epoch_position = std::max(state.epoch_ring_position, state.install_ring_position);
-  if (previous_epoch == Epoch{}) position = epoch_position;
-  Epoch record_epoch = previous_epoch;
-  for (Record record; position < state.ring_position; ++position) {
-    if (!writer_ || writer_->poll_record(position, record) != SlotStatus::kValid) continue;
-    if (record.update.kind == kEpochRecord)
-      record_epoch = {record.update.payload_words[0], record.update.payload_words[1]};
-    // The replacement of a malformed update has that update's source time.
-    const bool is_placeholder = detail::is_placeholder(record.update) && record.update.source_time_ns == 0;
-    if (!is_control(record.update.kind) && record.update.kind != UpdateKind::kFeedGap &&
-        (record.update.reserved == kRestatementStep || is_placeholder)) {
-      insertions_.push_back({position < epoch_position ? record_epoch : epoch, record.sequence,
-                             get_feed_advance(record.update.reserved) != 0});
-    }
-  }
+  check_invariants();
+}
+
+// Those of PublisherCore and FeedAdmission, and the order of a segment's states.
+void Host::check_invariants() {
+  const auto require = [&](bool condition, std::string_view violation) {
+    if (!condition) throw std::runtime_error(fmt::format("invariant: {}: host={}", violation, index_));
+  };
+  const StateVersion segment_version = get_stream_state().get_version();
+  require(segment_version.may_replace(std::exchange(checked_segment_version_, segment_version)),
+          "the segment's version decreased");
+  if (!publisher_) return;
+  const std::string_view violation = publisher_->find_broken_invariant();
+  require(violation.empty(), violation);
+  const FeedAdmission& admission = publisher_->get_admission();
+  const StateVersion version = admission.get_version();
+  const auto [reset_count, last_version] = std::exchange(checked_admission_, {admission.get_reset_count(), version});
+  const bool is_later = !is_earlier(version.position, last_version.position) ||
+                        (admission.has_conflict() && version.position.session_id > last_version.position.session_id);
+  require(reset_count == admission.get_reset_count() ? is_later : version.generation > last_version.generation,
+          "the admitted position decreased without a new generation");
 }
 
 void Host::stop_writer(std::int64_t restart_ns) {
@@ -232,7 +245,6 @@ void Host::stop_writer(std::int64_t restart_ns) {
 
 void Host::crash_writer(std::int64_t restart_ns) {
   last_position_ = get_position();
-  last_active_epoch_ = {};
   sender_loop_.reset();
   publisher_loop_.reset();
   receiver_loop_.reset();
@@ -257,7 +269,6 @@ void Host::save_segment() { saved_segment_ = segment_ ? std::make_shared<Segment
 void Host::wipe_segment() {
   segment_.reset();
   last_position_ = {};
-  ++segment_count_;
 }
 
 void Host::restore_saved_segment() {

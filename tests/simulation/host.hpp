@@ -26,13 +26,6 @@ struct Thread {
 // One machine: a clock, a segment and the real state machines and loops of its daemons.
 class Host final : public TimeSource {
  public:
-  // A sequence that the active publisher gave to a restated update or a placeholder.
-  struct Insertion {
-    Epoch epoch;
-    std::uint64_t sequence = 0;
-    bool is_message = false;  // The placeholder of a message without updates, which has a feed sequence.
-  };
-
   Host(const ClusterConfig& config, std::uint32_t index, Network& network, Random& random,
        std::uint64_t first_sequence);
 
@@ -53,31 +46,29 @@ class Host final : public TimeSource {
   [[nodiscard]] Epoch get_active_epoch() const;
   // Of its segment, as its writer last had it.
   [[nodiscard]] const StreamPosition& get_position() const { return writer_ ? writer_->get_state() : last_position_; }
-  [[nodiscard]] std::uint64_t get_reset_time_ms() const { return get_position().times.reset_ms; }
-  // Of its publisher's own feed, or else of its segment.
-  [[nodiscard]] StateTimes get_admission_times() const {
-    return publisher_ ? publisher_->get_admission().get_version().times : get_position().times;
-  }
+  [[nodiscard]] const ClusterConfig& get_config() const { return config_; }
   [[nodiscard]] std::uint64_t get_process_count() const { return process_count_; }  // Of its writer.
-  [[nodiscard]] std::uint64_t get_segment_count() const { return segment_count_; }
-  [[nodiscard]] const Counters& get_counters() const { return *counters_; }  // Of all its daemons.
+  [[nodiscard]] const Counters& get_counters() const { return *counters_; }         // Of all its daemons.
   // The segment's state after each epoch start here since the last call.
   [[nodiscard]] std::vector<StreamState> take_started_epochs() { return std::exchange(started_epochs_, {}); }
-  // Since the last call. It needs records_insertions, and a ring that one publishing call does not lap.
-  [[nodiscard]] std::vector<Insertion> take_insertions() { return std::exchange(insertions_, {}); }
+  // Those of resets, and of replays after a clean stop.
+  [[nodiscard]] std::vector<std::uint64_t> take_started_generations() {
+    return std::exchange(started_generations_, {});
+  }
 
   void deliver(const Packet& packet);
   void set_time(std::int64_t true_ns) { true_ns_ = true_ns; }
   void step(std::int64_t true_ns);
 
   [[nodiscard]] bool can_publish() const {
-    return publisher_ && true_ns_ >= writer_thread.paused_until_ns && !publisher_->is_listening(read_time_ns());
+    return publisher_ && true_ns_ >= writer_thread.paused_until_ns && !publisher_->is_listening(read_time_ns()) &&
+           !needs_generation_;
   }
   // These need can_publish().
   void publish(const FeedBatch& batch);
   void publish(const FeedMessage& message);
   void publish(const FeedHeartbeat& heartbeat);
-  void publish(const FeedRestatement& restatement);
+  PublishResult publish(const FeedSnapshot& snapshot);
   void report_feed_loss();
   void reset_feed();
   [[nodiscard]] bool take_message_loss() { return std::exchange(loses_next_message, false); }
@@ -97,7 +88,7 @@ class Host final : public TimeSource {
   std::int64_t clock_drift_ppm = 0;
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
   bool is_feed_shared = false;
-  bool records_insertions = false;
+  bool is_replay = false;
   bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
   // A planted bug.
   bool requests_handovers = false;
@@ -112,10 +103,12 @@ class Host final : public TimeSource {
   }
   void start_writer(std::int64_t now_ns);
   void step_publisher(std::int64_t now_ns);
+  void start_generation(void (PublisherCore::*start)(std::int64_t) noexcept);
   void finish_call(PublishResult result);
   void observe_epoch();
   void observe_ended_continuations(StreamState last_state);
   void observe_segment();
+  void check_invariants();
 
   const ClusterConfig& config_;
   std::uint32_t index_;
@@ -129,12 +122,12 @@ class Host final : public TimeSource {
   std::shared_ptr<SegmentMemory> saved_segment_;
   StreamPosition last_position_;
   std::uint64_t process_count_ = 0;
-  std::uint64_t segment_count_ = 0;
-  std::uint64_t observed_ring_position_ = 0;
-  std::vector<Insertion> insertions_;
-  Epoch last_active_epoch_;
   StreamState last_segment_state_;
+  StateVersion checked_segment_version_;
+  std::pair<std::uint64_t, StateVersion> checked_admission_;  // Its reset count and version.
   std::vector<StreamState> started_epochs_;
+  std::vector<std::uint64_t> started_generations_;
+  bool needs_generation_ = false;  // Its replay follows a clean stop.
 
   std::int64_t writer_start_ns_ = 0;
   std::int64_t server_start_ns_ = 0;

@@ -7,7 +7,7 @@ void remove_recovery_hosts(ClusterConfig& config) {
   for (HostConfig& host : config.hosts) host.is_recovery = host.is_publisher;
 }
 
-class IsolatedPublisher : public FailoverFixture<remove_recovery_hosts> {
+class IsolatedPublisher : public FailoverFixture<remove_recovery_hosts, FaultKind::kAgesFromArrival> {
  protected:
   // The isolated host starts the higher epoch of the new session.
   void expect_no_gap_after_session_change(std::uint32_t isolated_index) {

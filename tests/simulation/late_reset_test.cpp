@@ -29,7 +29,7 @@ class LateReset : public ScriptedClusterFixture {
     hosts_[kPrimary]->wall_offset_ms = reset_offset_ms_;
     hosts_[kPrimary]->reset_feed();
     hosts_[kPrimary]->wall_offset_ms = 0;
-    send_openings_for(500 * kMillisecondNs);
+    poll_openings_for(500 * kMillisecondNs);
     ASSERT_EQ(get_fresh_bid(), 101);
     hosts_[kStandby]->crash_writer(kNeverNs);
     hosts_[kPrimary]->crash_writer(now_ns_ + kMillisecondNs);
@@ -38,9 +38,9 @@ class LateReset : public ScriptedClusterFixture {
     drop_datagrams(~(1U << kPrimary), 1U << kPrimary, kSecondNs);
     const SubscriberOptions options{.stream = "simulation", .clock = []() noexcept { return local_time_ns_; }};
     local_subscriber_ = std::make_unique<Subscriber>(options, hosts_[kPrimary]->make_provider());
-    send_openings_for(900 * kMillisecondNs);
+    poll_openings_for(900 * kMillisecondNs);
     ASSERT_TRUE(get_publisher(kPrimary).is_active());
-    ASSERT_EQ(hosts_[kPrimary]->get_admission_times().reset_ms, 0U);
+    ASSERT_EQ(hosts_[kPrimary]->get_position().feed_generation, 0U);
     ASSERT_TRUE(local_subscriber_->get_fresh_quote(InstrumentHandle{0}));
     local_reader_ = {};
   }
@@ -49,14 +49,14 @@ class LateReset : public ScriptedClusterFixture {
     local_time_ns_ = hosts_[kPrimary]->read_time_ns();
     while (local_subscriber_ && local_subscriber_->poll(local_reader_) != 0) continue;
   }
-  void send_openings_for(std::int64_t duration_ns) {
+  void poll_openings_for(std::int64_t duration_ns) {
     for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; poll_for(kMillisecondNs))
       send_message(make_opening(101));
   }
   // Sends only heartbeats, until the partition has ended and the primary knows the reset.
   void wait_for_reset() {
     for (int count = 0; count < 300; ++count, poll_for(kMillisecondNs)) send_heartbeat();
-    ASSERT_NE(hosts_[kPrimary]->get_admission_times().reset_ms, 0U);
+    ASSERT_NE(hosts_[kPrimary]->get_position().feed_generation, 0U);
   }
   void send_trade(std::uint64_t sequence, std::int64_t feed_time_ns) {
     std::vector<Update> updates = make_opening(101);
@@ -124,9 +124,9 @@ class LateResetWithASlowLine : public LateReset {
     poll_for(kMillisecondNs);
     ASSERT_EQ(get_local_fresh_bid(), 103);
     Host& primary = *hosts_[kPrimary];
-    ASSERT_EQ(primary.get_admission_times().reset_ms, 0U);
+    ASSERT_EQ(primary.get_position().feed_generation, 0U);
     while (now_ns_ < start_ns + kLineDelayNs) poll_for(kMillisecondNs);
-    ASSERT_NE(primary.get_admission_times().reset_ms, 0U);
+    ASSERT_NE(primary.get_position().feed_generation, 0U);
 
     primary.publish(FeedMessage{kWallOriginNs, sequence, kWallOriginNs + start_ns, primary.read_time_ns(), updates});
     for (int count = 0; count < kBidIntervalMs; ++count, poll_for(kMillisecondNs)) {
@@ -159,10 +159,6 @@ TEST_F(LateResetDatedInTheFuture, TakesNoPriceBack) {
 // The reader's host lost its segment, and its wall clock is behind when the reader attaches to the next one.
 class ReaderClockBehind : public ScriptedClusterFixture {
  protected:
-  void send_openings_for(std::int64_t duration_ns, std::int64_t bid_price) {
-    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs))
-      send_message(make_opening(bid_price));
-  }
   void wipe_host(std::uint32_t host_index) {
     hosts_[host_index]->crash_writer(now_ns_ + 50 * kMillisecondNs);
     hosts_[host_index]->crash_server(now_ns_ + 50 * kMillisecondNs);

@@ -95,7 +95,7 @@ TEST_F(Mirroring, HidesTheLossOfTheMirrorPath) {
 }
 
 TEST_F(Mirroring, StandbySendsNoLiveData) {
-  world_.feed_lines[kPrimary].base_delay_ns = 2 * kMillisecondNs;
+  world_.feed_lines[kPrimary].base_delay_ns = kMillisecondNs;
   world_.run_for(100 * kMillisecondNs);
   EXPECT_EQ(get_count(kStandby, Counter::kLiveBytesSent), 0U);
 }
@@ -111,7 +111,7 @@ TEST_F(Mirroring, CrashWithImmediateRestartEndsTheEpochWithoutAGap) {
 }
 
 TEST_F(Mirroring, DifferingFeedOfAFasterStandbyNeverReachesReaders) {
-  world_.feed_lines[kPrimary].base_delay_ns = 2 * kMillisecondNs;
+  world_.feed_lines[kPrimary].base_delay_ns = kMillisecondNs;
   world_.run_for(20 * kMillisecondNs);
   start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
   world_.truth.allows_feed_gaps = false;
@@ -144,7 +144,7 @@ class MirroringWithALastingDifference : public Mirroring {
 };
 
 TEST_F(MirroringWithALastingDifference, CopyThatTheStandbyHasOnlyComparedIsNotFreshAfterACrash) {
-  world_.feed_lines[kStandby].base_delay_ns = 2 * kMillisecondNs;
+  world_.feed_lines[kStandby].base_delay_ns = kMillisecondNs;
   world_.run_for(20 * kMillisecondNs);
   start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
   world_.run_for(10 * kMillisecondNs);
@@ -156,7 +156,7 @@ TEST_F(MirroringWithALastingDifference, CopyThatTheStandbyHasOnlyComparedIsNotFr
 }
 
 TEST_F(MirroringWithALastingDifference, StandbyIsReadyOnceItsFeedHasMatchedAgain) {
-  world_.feed_lines[kStandby].base_delay_ns = 2 * kMillisecondNs;
+  world_.feed_lines[kStandby].base_delay_ns = kMillisecondNs;
   world_.run_for(20 * kMillisecondNs);
   start_feed_fault(world_, FaultKind::kDifferentDatagram, kStandby, world_.now_ns);
   world_.run_for(10 * kMillisecondNs);

@@ -21,14 +21,12 @@ TEST_F(NeedlessTakeover, StandbyDoesNotTakeItsOwnProbeReplyForItsServer) {
   }
 }
 
-TEST_F(NeedlessTakeover, FieldThatTheStreamGotSinceTheLastComparisonCausesNone) {
+TEST_F(NeedlessTakeover, LaterSnapshotOfTheStandbyCausesNone) {
   ++next_sequence_;
   send_updates_for(500 * kMillisecondNs, make_bid(101));
-  hosts_[kStandby]->crash_server(now_ns_ + 1030 * kMillisecondNs);  // It delays the takeover.
-  send_updates_for(100 * kMillisecondNs, make_bid(101));
-  restate_values(kStandby, make_opening(101));
-  send_updates_for(920 * kMillisecondNs, make_bid(102));
-  restate_values(kPrimary, make_opening(102));
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  send_updates_for(kMillisecondNs, make_bid(102));
+  ASSERT_EQ(load_snapshot(kStandby, make_opening(102)), PublishResult::kAccepted);
   send_updates_for(500 * kMillisecondNs, make_bid(103));
   EXPECT_EQ(get_fresh_bid(), 103);
   EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);

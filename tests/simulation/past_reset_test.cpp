@@ -1,4 +1,4 @@
-// A reset voids only the states that started before it.
+// A reset discards only the states that started before it.
 
 #include "simulation/failover_fixture.hpp"
 
@@ -19,8 +19,7 @@ class PastReset : public FailoverFixture<> {
     ASSERT_TRUE(world_.find_settled_epoch());
   }
   void reset_feed() {
-    world_.hosts[kPrimary]->reset_feed();
-    world_.truth.reset_serials[world_.hosts[kPrimary]->get_reset_time_ms()] = ++reset_count_;
+    world_.feed_operator.reset_feed(world_, kPrimary);
     world_.run_for(300 * kMillisecondNs);
   }
   void restart_host(std::uint32_t host_index, std::int64_t downtime_ns) {
@@ -34,9 +33,6 @@ class PastReset : public FailoverFixture<> {
     }
     world_.run_for(400 * kMillisecondNs);
   }
-
- private:
-  std::uint64_t reset_count_ = 0;
 };
 
 TEST_F(PastReset, HostThatReturnsWithItDiscardsNoLaterState) {
@@ -44,10 +40,11 @@ TEST_F(PastReset, HostThatReturnsWithItDiscardsNoLaterState) {
   wipe_hosts(kLastHost);
   world_.feed.start_session();
   world_.run_for(kSecondNs);
-  const Epoch epoch = get_plain_readers().front()->get_epoch();
+  const std::uint64_t gap_count = get_plain_readers().front()->get_gap_count();
   ASSERT_TRUE(get_plain_readers().front()->is_live());
   world_.run_for(kSecondNs);
-  EXPECT_EQ(world_.find_settled_epoch(), epoch);
+  EXPECT_TRUE(world_.find_settled_epoch());
+  EXPECT_EQ(get_plain_readers().front()->get_gap_count(), gap_count);
   expect_complete_state();
 }
 

@@ -19,7 +19,8 @@ enum class PlantedBug : std::uint8_t {
   kInventedHeartbeats,
   kResetAtRewind,
   kUnreportedLoss,
-  kOldRestatement,
+  kOldSnapshot,
+  kUndeclaredClockError,
   kAbsentOperator,
 };
 

@@ -61,7 +61,8 @@ class QuietUnsequencedFeeds : public ScriptedClusterFixture {
 
   void publish_updates(std::uint32_t host_index, std::uint64_t sequence, const std::vector<Update>& updates) {
     Host& host = *hosts_[host_index];
-    host.publish(FeedBatch{make_private_session(host_index), sequence, kNoFeedTime, host.read_time_ns(), updates});
+    host.publish(
+        FeedBatch{make_private_session(host_index), sequence, kWallOriginNs + now_ns_, host.read_time_ns(), updates});
   }
 };
 

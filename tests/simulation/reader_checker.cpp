@@ -151,12 +151,11 @@ const FeedEntry& ReaderChecker::get_next_entry(const Cursor& cursor) const {
 
 void ReaderChecker::set_feed_position(const FeedPosition& position) {
   session_id_ = position.session_id;
-  known_position_ = position;
   candidates_ = truth_.feed.find_cursors(position);
   require(!candidates_.empty(), "P1: a feed position that never existed");
   const StreamPosition& table = host_.get_position();
   const bool is_gap_end =
-      table.feed_gap.sequence + 1 == next_sequence_ && table.complete_from == position.next_sequence;
+      table.feed_gap.sequence + 1 == next_sequence_ && table.coverage.complete_from == position.next_sequence;
   gap_end_position_ = is_gap_end ? std::optional(position) : std::nullopt;
 }
 
@@ -183,9 +182,7 @@ void ReaderChecker::check_candidates(const Check& check) {
 void ReaderChecker::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   reader_time_ns = host_.get_local_time_ns(true_ns);
-  const std::uint64_t serial =
-      host_.get_reset_time_ms() == 0 ? 0 : truth_.epochs.at(host_.get_position().epoch).reset_serial;
-  if (serial != host_reset_serial_) abandoned_reset_serials_.insert(std::exchange(host_reset_serial_, serial));
+  unread_generations_.insert(host_.get_position().feed_generation);
   // An empty state is the start of every run with that session start. A state that ends with a feed gap has no valid
   // field, so it is every such run's at that position.
   if (truth_.feed.has_reused_session()) {
@@ -235,19 +232,20 @@ void ReaderChecker::check_sampled_symbol() {
 void ReaderChecker::continue_epoch(const Epoch& epoch) {
   require(epoch == epoch_ || (epoch > epoch_ && epoch_ != Epoch{}),
           "P2: an event of an earlier epoch, or before the first snapshot");
-  epoch_ = epoch;
+  if (std::exchange(epoch_, epoch) != epoch) followed_generations_.insert(truth_.epochs.at(epoch).generation);
 }
 
 void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
   require(sequence >= next_sequence_, "P2: a sequence went back");
   while (next_sequence_ < sequence) {
-    if (truth_.is_inserted(epoch_, next_sequence_)) {
-      advance_sequence(true);
-      continue;
-    }
     check_candidates([&](const Cursor& cursor) {
-      const auto& [update, symbol_index, is_applicable, feed_sequence] = get_next_entry(cursor);
+      const auto& [update, symbol_index, is_applicable, feed_sequence, is_placeholder] = get_next_entry(cursor);
       if (!is_applicable || !is_subscribed_[symbol_index]) return;
+      if (!truth_.emptied_messages.empty() &&
+          truth_.emptied_messages.contains({truth_.epoch_hosts.at(truth_.find_publishing_epoch(epoch_, next_sequence_)),
+                                            cursor.run_index, feed_sequence})) {
+        return;
+      }
       if (subscriber_.is_conflating()) {
         if (is_bound_[symbol_index] && candidates_.size() == 1) changed_symbols_.insert(symbol_index);
         return;
@@ -257,50 +255,30 @@ void ReaderChecker::skip_unsubscribed(std::uint64_t sequence) {
       throw std::runtime_error(fmt::format("P2: a subscribed update was skipped silently: symbol={} kind={} index={}",
                                            get_symbol(symbol_index), static_cast<int>(update.kind), cursor.index));
     });
-    advance_sequence(false);
+    advance_sequence();
   }
 }
 
-void ReaderChecker::advance_sequence(bool is_inserted) {
-  if (is_inserted) {
-    skip_empty_message();
-  } else {
-    known_position_.reset();
-    for (Cursor& cursor : candidates_) ++cursor.index;
-  }
+void ReaderChecker::advance_sequence() {
+  for (Cursor& cursor : candidates_) ++cursor.index;
   ++next_sequence_;
   gap_end_position_.reset();
 }
 
-// If next_sequence_ is the placeholder of a message whose updates the publisher's handler has dropped, the cursors pass
-// those updates. The handler states that loss first, so its feed gap has set known_position_.
-void ReaderChecker::skip_empty_message() {
-  const Epoch epoch = truth_.find_publishing_epoch(epoch_, next_sequence_);
-  if (!known_position_ || !truth_.epochs.at(epoch).empty_message_sequences.contains(next_sequence_)) return;
-  const std::uint64_t feed_sequence = known_position_->next_sequence++;
-  for (Cursor& cursor : candidates_) {
-    if (truth_.emptied_messages.contains({truth_.epoch_hosts.at(epoch), cursor.run_index, feed_sequence}))
-      cursor.index = truth_.feed.get_run(cursor.run_index).find_index(*known_position_).value_or(cursor.index);
-  }
-}
-
-// Two private sessions have no order (journal/simulation-exemptions.md).
-void ReaderChecker::note_reset(const FeedPosition& position) {
-  const std::uint64_t session_id = position.session_id;
-  const std::uint64_t serial = truth_.epochs.at(epoch_).reset_serial;
-  // A reset also counts if the reader's host followed it, and has lost it before the reader's next snapshot. In the
-  // same segment it precedes this snapshot, so it permits nothing later.
-  const std::size_t known_count = reset_serials_.size();
-  reset_serials_.insert(serial);
+// Only a generation that the operator has started, and that the reader has not followed yet, lets it go back. So does
+// one that its host had, and lost with its segment, before the reader's next snapshot.
+void ReaderChecker::follow_generation(const FeedPosition& position) {
   const auto goes_back = [&](const Cursor& cursor) {
     return truth_.feed.is_earlier(cursor, newest_fresh_cursor_.value_or(cursor));
   };
+  std::set generations{truth_.epochs.at(epoch_).generation};
   if (!has_new_segment_ || std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
-    reset_serials_.merge(abandoned_reset_serials_);
-  const bool is_reset = reset_serials_.size() != known_count;
-  if (!is_reset && (session_id == session_id_ || !is_private_session(session_id))) return;
-  newest_fresh_cursor_.reset();
-  next_trade_indexes_.clear();
+    generations.merge(unread_generations_);
+  for (const std::uint64_t generation : generations) {
+    if (!followed_generations_.insert(generation).second || !truth_.generations.contains(generation)) continue;
+    newest_fresh_cursor_.reset();
+    next_trade_indexes_.clear();
+  }
 }
 
 void ReaderChecker::note_bindings() {
@@ -325,12 +303,9 @@ void ReaderChecker::on_update(const Update& update, const Delivery& delivery) {
   continue_epoch(delivery.epoch);
   skip_unsubscribed(delivery.sequence);
   if (update.kind == UpdateKind::kDefinition) finish_addition(delivery.instrument);
-  const bool is_inserted = truth_.is_inserted(epoch_, next_sequence_);
-  check_candidates([&](const Cursor& cursor) {
-    is_inserted ? check_restatement(update, delivery, cursor) : check_content(update, delivery, cursor);
-  });
+  check_candidates([&](const Cursor& cursor) { check_content(update, delivery, cursor); });
   if (update.kind == UpdateKind::kTrade && (update.flags & kRefreshFlag) == 0) check_trade_order(candidates_.front());
-  advance_sequence(is_inserted);
+  advance_sequence();
   if (next_sequence_ % 8 == 0) check_numbering();
   if (delivery.is_fresh()) check_freshness();
 }
@@ -368,35 +343,6 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
   }
   require(is_same_update(update, expected), "P1: an update differs from the feed");
   check_delivered_state(entry.is_applicable ? entry.symbol_index : FeedEntry::kNoSymbol, update, delivery, next);
-}
-
-void ReaderChecker::check_restatement(const Update& update, const Delivery& delivery, const Cursor& cursor) {
-  const bool has_different_times = truth_.feed.get_fault_kinds().contains(FaultKind::kDifferentTimes);
-  const FeedRun& run = truth_.feed.get_run(cursor.run_index);
-  const bool may_be_from_table =
-      delivery.sequence <
-      truth_.epochs.at(truth_.find_publishing_epoch(epoch_, delivery.sequence)).takeover_end_sequence;
-  const std::uint32_t last_host_index = std::ranges::max(truth_.epoch_hosts | std::views::values);
-  for (std::uint32_t symbol_index = 0; symbol_index < is_subscribed_.size(); ++symbol_index) {
-    std::vector<Update> updates;
-    if (may_be_from_table) {
-      updates = run.get_current_values(symbol_index, cursor.index);
-    } else {
-      run.restate_symbol(symbol_index, cursor.index, updates);
-    }
-    for (const Update& restated : updates) {
-      Update expected = truth_.feed.normalize_update(restated, truth_.epoch_hosts.at(epoch_));
-      // A publisher that restates from its table has the time of whichever handler stated the value.
-      const std::int64_t offset_ns = update.source_time_ns - restated.source_time_ns;
-      if (delivery.sequence < truth_.epochs.at(epoch_).first_sequence ||
-          (may_be_from_table && has_different_times && offset_ns >= 0 && offset_ns <= last_host_index))
-        expected.source_time_ns = update.source_time_ns;
-      if (!is_same_update(update, expected)) continue;
-      check_delivered_state(symbol_index, update, delivery, cursor);
-      return;
-    }
-  }
-  throw std::runtime_error("P1: a restated update is not a current value");
 }
 
 void ReaderChecker::check_trade_order(const Cursor& cursor) {
@@ -451,10 +397,9 @@ void ReaderChecker::on_gap(const Gap& gap) {
   if (gap.cause != GapCause::kFeedGap) return;
   report_feed_gap();
   check_candidates([&](const Cursor& cursor) {
-    const FeedRun& run = truth_.feed.get_run(cursor.run_index);
-    require(run.find_index({session_id_, gap.feed_gap.first_missing_sequence}) == cursor.index ||
-                truth_.feed.get_fault_kinds().contains(FaultKind::kReportedLosses),
-            "P2: a feed gap with the wrong range");
+    require(
+        std::ranges::count(truth_.feed.find_cursors({session_id_, gap.feed_gap.first_missing_sequence}), cursor) != 0,
+        "P2: a feed gap with the wrong range");
   });
   ++next_sequence_;
   set_feed_position({session_id_, gap.feed_gap.next_sequence});
@@ -480,7 +425,7 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   }
   const auto previous = candidates_.size() == 1 ? std::optional(candidates_.front()) : std::nullopt;
   epoch_ = snapshot.epoch;
-  note_reset(snapshot.feed_position);
+  follow_generation(snapshot.feed_position);
   has_new_segment_ = false;
   has_loss_flag_ = snapshot.follows_feed_gap;
   next_sequence_ = snapshot.sequence + 1;
@@ -492,13 +437,10 @@ void ReaderChecker::on_snapshot(const Snapshot& snapshot) {
   if (previous) check_changes(snapshot, *previous);
 }
 
-// Within an epoch each sequence is the feed's next update or an insertion, except at a feed gap, which only a reported
+// Within an epoch each sequence is the feed's next update, except at a feed gap, which only a reported
 // gap may hide.
 void ReaderChecker::check_feed_position(const Snapshot& snapshot, bool follows_gap) const {
-  std::uint64_t update_count = snapshot.sequence + 1 - next_sequence_;
-  for (std::uint64_t sequence = next_sequence_; truth_.has_insertions && sequence <= snapshot.sequence; ++sequence) {
-    if (truth_.is_inserted(epoch_, sequence)) --update_count;
-  }
+  const std::uint64_t update_count = snapshot.sequence + 1 - next_sequence_;
   const std::vector<Cursor> cursors = truth_.feed.find_cursors(snapshot.feed_position);
   const auto is_expected = [&](const Cursor& cursor) {
     return std::ranges::count(candidates_, Cursor{cursor.run_index, cursor.index - update_count}) != 0;

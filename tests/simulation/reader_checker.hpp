@@ -70,14 +70,12 @@ class ReaderChecker {
   void check_candidates(const Check& check);
   void continue_epoch(const Epoch& epoch);
   void skip_unsubscribed(std::uint64_t sequence);
-  void advance_sequence(bool is_inserted);
-  void skip_empty_message();
+  void advance_sequence();
   void note_bindings();
-  void note_reset(const FeedPosition& position);
+  void follow_generation(const FeedPosition& position);
 
   void check_numbering();
   void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);
-  void check_restatement(const Update& update, const Delivery& delivery, const Cursor& cursor);
   void check_delivered_state(std::uint32_t symbol_index, const Update& update, const Delivery& delivery,
                              const Cursor& next);
   void check_trade_order(const Cursor& cursor);
@@ -115,12 +113,9 @@ class ReaderChecker {
   std::uint64_t session_id_ = 0;
   std::vector<Cursor> candidates_;                // Those that explain every event since the last snapshot or feed gap.
   std::optional<FeedPosition> gap_end_position_;  // Set while its last sequence is a feed gap.
-  std::optional<FeedPosition> known_position_;    // From a snapshot or feed gap until the feed's next update.
   bool is_live_ = false;
-  // These start again when the operator resets the feed.
-  std::uint64_t host_reset_serial_ = 0;
-  std::set<std::uint64_t> abandoned_reset_serials_;  // Those that its host had before that one.
-  std::set<std::uint64_t> reset_serials_{0};         // Each reset lets it go back once.
+  std::set<std::uint64_t> followed_generations_;  // Each other one lets it go back once.
+  std::set<std::uint64_t> unread_generations_;    // Those that its host has had since its last snapshot.
   std::optional<Cursor> newest_fresh_cursor_;
   std::map<std::uint32_t, std::uint64_t> next_trade_indexes_;  // By run index: after the last delivered trade.
   std::uint32_t sampled_symbol_index_ = 0;

@@ -54,7 +54,7 @@ TEST_F(QuietMarketRestart, PausedStandbySuppliesTheStateThatTheActivePublisherLo
   world_.run_for(900 * kMillisecondNs);
   ASSERT_GT(world_.hosts[kPrimary]->get_active_epoch(), first_epoch_);
   const StreamState& state = world_.hosts[kPrimary]->get_stream_state();
-  ASSERT_EQ(state.complete_from, state.get_feed_position().next_sequence);
+  ASSERT_EQ(state.coverage.complete_from, state.get_feed_position().next_sequence);
   world_.run_for(kSecondNs);
   expect_settled_on(kStandby);
   expect_complete_state();

@@ -19,6 +19,7 @@ class ScriptedClusterFixture : public testing::Test {
   explicit ScriptedClusterFixture(std::uint32_t publisher_count = 2, std::int64_t max_age_ns = 20 * kMillisecondNs,
                                   std::int64_t takeover_timeout_ns = 20 * kMillisecondNs)
       : config_{.stream = "simulation", .max_instruments = 16, .max_age_ns = max_age_ns} {
+    config_.feed_clock = FeedClock::kDeclared;
     config_.takeover_timeout_ns = takeover_timeout_ns;
     config_.reorder_window_updates = config_.retained_feed_updates = 1U << 14U;
     for (std::uint32_t index = 0; index <= publisher_count; ++index) {
@@ -42,14 +43,30 @@ class ScriptedClusterFixture : public testing::Test {
             make_bid(bid_price)};
   }
 
+  void publish_to_hosts(auto message, std::uint32_t host_mask = kAllHosts) {
+    for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
+      if ((host_mask >> index & 1U) == 0 || !hosts_[index]->can_publish()) continue;
+      message.arrival_time_ns = hosts_[index]->read_time_ns();
+      hosts_[index]->publish(message);
+    }
+  }
   void send_message(const std::vector<Update>& updates, std::uint32_t host_mask = kAllHosts) {
     publish_to_hosts(FeedMessage{kWallOriginNs, next_sequence_++, kWallOriginNs + now_ns_, 0, updates}, host_mask);
   }
   void send_heartbeat(std::uint32_t host_mask = kAllHosts, std::int64_t delay_ns = 0) {
     publish_to_hosts(FeedHeartbeat{kWallOriginNs, next_sequence_, kWallOriginNs + now_ns_ - delay_ns}, host_mask);
   }
-  void restate_values(std::uint32_t host_index, const std::vector<Update>& updates) {
-    hosts_[host_index]->publish(FeedRestatement{kWallOriginNs, next_sequence_, updates});
+  PublishResult load_snapshot(std::uint32_t host_index, const std::vector<Update>& updates) {
+    return hosts_[host_index]->publish(FeedSnapshot{kWallOriginNs, next_sequence_, updates});
+  }
+  void send_heartbeats_for(std::int64_t duration_ns, std::uint32_t host_mask = kAllHosts) {
+    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs))
+      send_heartbeat(host_mask);
+  }
+  // Sends the opening once a millisecond, so that the bid is valid after any feed gap.
+  void send_openings_for(std::int64_t duration_ns, std::int64_t bid_price) {
+    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs))
+      send_message(make_opening(bid_price));
   }
   // Sends `update` once a millisecond.
   void send_updates_for(std::int64_t duration_ns, const Update& update) {
@@ -117,14 +134,6 @@ class ScriptedClusterFixture : public testing::Test {
   std::uint64_t next_sequence_ = 1;
 
  private:
-  void publish_to_hosts(auto message, std::uint32_t host_mask) {
-    for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
-      if ((host_mask >> index & 1U) == 0 || !hosts_[index]->can_publish()) continue;
-      message.arrival_time_ns = hosts_[index]->read_time_ns();
-      hosts_[index]->publish(message);
-    }
-  }
-
   static inline std::int64_t reader_time_ns_ = 0;
 };
 

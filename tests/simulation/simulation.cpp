@@ -14,14 +14,13 @@ namespace {
 using enum FaultKind;
 
 // What only the shipped feed handler, only a linked one, and only a sequenced feed can have.
-constexpr FaultKinds kUdpKinds{kUdpFeed, kTwoLines, kDifferentDatagram};
-constexpr FaultKinds kLinkedKinds{kVariableMessages,  kRewinds,           kLateJoins,
-                                  kTimedRestatements, kUntimedHeartbeats, kReportedLosses,
-                                  kDifferentIds,      kDifferentTimes,    kUnsequencedFeed};
-constexpr FaultKinds kSequencedKinds{kReusedSession,     kEarlierSession, kWrongSession,    kImpossibleSession,
-                                     kStrayHeartbeats,   kOldSession,     kOutlierSequence, kSourceClockSteps,
-                                     kVariableMessages,  kRewinds,        kLateJoins,       kTimedRestatements,
-                                     kUntimedHeartbeats, kReportedLosses};
+constexpr FaultKinds kUdpKinds{kUdpFeed, kTwoLines, kDifferentDatagram, kProbeFaults};
+constexpr FaultKinds kLinkedKinds{kVariableMessages, kRewinds,           kHandlerSnapshots,
+                                  kPartialSnapshots, kUntimedHeartbeats, kReportedLosses,
+                                  kDifferentIds,     kDifferentTimes,    kUnsequencedFeed};
+constexpr FaultKinds kSequencedKinds{kReusedSession,   kEarlierSession,   kWrongSession,    kImpossibleSession,
+                                     kStrayHeartbeats, kOldSession,       kOutlierSequence, kVariableMessages,
+                                     kRewinds,         kHandlerSnapshots, kPartialSnapshots};
 
 constexpr std::int64_t kFaultsEndNs = 1600 * kMillisecondNs;
 constexpr std::int64_t kConstantFaultHalfNs = 1500 * kMillisecondNs;
@@ -31,6 +30,11 @@ constexpr std::int64_t kMaxFailoverNs = 500 * kMillisecondNs;
 constexpr std::int64_t kSettlingNs = 120 * kMillisecondNs;  // For the items that the lines still hold.
 constexpr std::int64_t kStableNs = 300 * kMillisecondNs;
 constexpr std::int64_t kRefreshCycleNs = 150 * kMillisecondNs;  // An upper bound.
+
+// Ages from arrival cannot order two private sessions.
+bool has_one_publisher(FaultKinds kinds) {
+  return kinds.contains_any({kUnsequencedFeed, kReplay}) && kinds.contains(kAgesFromArrival);
+}
 
 ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) {
   ClusterConfig config{.stream = "simulation", .max_instruments = random.choose({8U, 24U, 60U})};
@@ -56,9 +60,10 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   // A shorter one than the default for this max_age would be below the difference between two lines' delays.
   if (kinds.contains(kRareHeartbeats)) config.takeover_timeout_ns = 50 * kMillisecondNs;
   config.clock_drift_ppm = random.choose({200, 900});
-  const std::int64_t publisher_count = is_clean        ? random.draw(2, 3)
-                                       : needs_standby ? 2
-                                                       : random.choose({1, 2, 2, 2, 3});
+  const std::int64_t publisher_count = has_one_publisher(kinds) ? 1
+                                       : is_clean               ? random.draw(2, 3)
+                                       : needs_standby          ? 2
+                                                                : random.choose({1, 2, 2, 2, 3});
   const std::int64_t server_count = publisher_count + random.draw(0, 2);
   const std::int64_t relay_count = config.transport == TransportKind::kUnicast ? random.draw(0, 2) : 0;
   const std::int64_t host_count = server_count + random.draw(1, 3);
@@ -68,10 +73,6 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_recovery = index < server_count,
                             .is_relay = index >= publisher_count && index < publisher_count + relay_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
-    // The checker finds restated updates and placeholders in the publishers' rings.
-    if (index < publisher_count && kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements})) {
-      config.hosts.back().ring_slots = std::max<std::uint64_t>(config.hosts.back().ring_slots, 1024);
-    }
   }
   return config;
 }
@@ -86,18 +87,35 @@ void plant_bug(World& world, PlantedBug bug) {
   }
   if (bug == PlantedBug::kMissedDeadlineThenDequeueTime) world.truth.report_liveness_violation("a missed deadline");
   if (bug == PlantedBug::kExcessiveDrift) world.hosts.back()->clock_drift_ppm = -300'000;
+  if (bug == PlantedBug::kUndeclaredClockError) world.feed.clock_error_ns += 20 * kMillisecondNs;
   if (bug == PlantedBug::kAbsentOperator) world.feed_operator.suspend_until(100 * kSecondNs);
 }
 
+// The fastest line has exactly the declared path delay, if there is one.
 void draw_feed_paths(World& world) {
-  const std::int64_t max_wall_error_ms = world.kinds.contains(kSourceClockSteps) ? 1 : world.random.choose({0, 30});
-  for (std::size_t index = 0; index < world.feed_lines.size(); ++index) {
-    FeedLine& line = world.feed_lines[index];
+  for (FeedLine& line : world.feed_lines) {
     if (world.kinds.contains(kUnequalLines))
       line.base_delay_ns = world.random.choose({0, 0, 1, 4, 20}) * kMillisecondNs;
     if (line.links.size() > 1) line.links.back().skew_ns = world.random.draw(0, kMillisecondNs);
-    world.hosts[index]->wall_offset_ms = world.random.draw(-max_wall_error_ms, max_wall_error_ms);
   }
+  if (world.config.feed_clock == FeedClock::kArrival) return;
+  world.config.path_delay_ns = std::ranges::min_element(world.feed_lines, {}, &FeedLine::base_delay_ns)->base_delay_ns;
+}
+
+// The source and the wall clocks share a declared error. A probed source drifts.
+void draw_clocks(World& world) {
+  Random& random = world.random;
+  ClusterConfig& config = world.config;
+  std::int64_t max_error_ns = random.choose({0, 30}) * kMillisecondNs;
+  if (config.feed_clock == FeedClock::kDeclared) {
+    max_error_ns = random.choose<std::int64_t>({0, config.max_age_ns / 40});
+    config.max_clock_error_ns = 2 * max_error_ns + kMicrosecondNs;  // A stray sender is some nanoseconds ahead.
+  } else {
+    world.feed.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
+  }
+  world.feed.clock_error_ns = random.choose({-1, 0, 1}) * max_error_ns;
+  for (std::size_t index = 0; index < world.feed_lines.size(); ++index)
+    world.hosts[index]->wall_offset_ms = random.draw(-max_error_ns, max_error_ns) / kMillisecondNs;
 }
 
 void log_topology(World& world) {
@@ -112,6 +130,8 @@ void log_topology(World& world) {
     world.write_log(fmt::format("feed base_delay_ns={} skew_ns={} wall_offset_ms={}", line.base_delay_ns,
                                 line.links.back().skew_ns, world.hosts[index]->wall_offset_ms));
   }
+  world.write_log(fmt::format("path_delay_ns={} max_clock_error_ns={} source_clock_error_ns={}", config.path_delay_ns,
+                              config.max_clock_error_ns, world.feed.clock_error_ns));
   for (const HostConfig& host : config.hosts) {
     world.write_log(fmt::format("publisher={} recovery={} relay={} ring_slots={}", host.is_publisher, host.is_recovery,
                                 host.is_relay, host.ring_slots));
@@ -222,7 +242,6 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
   const std::uint64_t feed_reset_count = feed_operator.get_reset_count();
-  const std::uint64_t clock_reset_count = feed_operator.get_clock_reset_count();
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
@@ -231,13 +250,8 @@ bool wait_until_stable(World& world, Outcome& outcome) {
     // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
     if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
     world.step();
-    const std::uint64_t new_feed_reset_count = feed_operator.get_reset_count() - feed_reset_count;
-    const std::uint64_t new_clock_reset_count = feed_operator.get_clock_reset_count() - clock_reset_count;
-    if (new_feed_reset_count + new_clock_reset_count > 1) {
-      world.truth.report_liveness_violation((new_feed_reset_count == new_clock_reset_count
-                                                 ? "P4: the feed and the clock each needed a reset"
-                                                 : "P4: one reset was not enough") +
-                                            world.describe_readers());
+    if (feed_operator.get_reset_count() > feed_reset_count + 1) {
+      world.truth.report_liveness_violation("P4: one reset was not enough" + world.describe_readers());
       return false;
     }
     start_ns = std::max(start_ns, feed_operator.get_last_reset_ns());
@@ -253,71 +267,51 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
 // be late.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  return !world.kinds.contains(kUnsequencedFeed) && (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) ||
-                                                     line.base_delay_ns <= world.config.max_feed_delay_ns);
+  const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
+                         line.base_delay_ns - world.config.path_delay_ns < world.config.max_age_ns / 3;
+  return !world.kinds.contains(kUnsequencedFeed) &&
+         (is_timely || !world.kinds.contains_any({kDifferentIds, kDifferentDatagram}));
 }
 
-void check_stated_losses(const World& world) {
-  for (const FeedLine& line : world.feed_lines) {
-    const FeedPosition loss = line.get_handler() != nullptr ? line.get_handler()->get_loss_position() : FeedPosition{};
-    for (const auto& host : world.hosts) {
-      const StreamPosition& table = host->get_position();
-      if (loss.session_id == 0 || table.feed_session_id != loss.session_id ||
-          is_earlier(table.get_feed_position(), loss))
-        continue;
-      if (table.feed_gap.sequence == 0 || table.complete_from < loss.next_sequence)
-        throw std::runtime_error("P7: a stated loss is no feed gap");
-    }
+// P7. Tables are never merged, so a reader has all that one of them has: that of a publisher with the whole feed, or
+// else of one with a snapshot, or else of the one with the earliest gap.
+void check_completeness(World& world, ReaderChecker& reader) {
+  const FeedRun& run = world.feed.get_run();
+  const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
+  const FeedCoverage& coverage = world.hosts.back()->get_position().coverage;
+  const bool has_snapshot = coverage.lacks_snapshot == 0 && coverage.complete_from != 0;
+  for (std::uint32_t host_index = 0; host_index < world.feed_lines.size(); ++host_index) {
+    const FeedHandler* const handler = world.feed_lines[host_index].get_handler();
+    const auto first_index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
+    if (!first_index || !can_supply_state(world, world.feed_lines[host_index])) continue;
+    // A standby that has found an altered quote cannot tell whether its own state is the wrong one.
+    const std::uint64_t index =
+        std::max({*first_index, run.get_gap_end_index(), get_index(world.truth.contradicted_end),
+                  get_index(world.truth.differing_ends[host_index])});
+    if (index == 0 || !has_snapshot)
+      reader.check_completeness(index, "P7: a field stays invalid although a running publisher has it");
+    const std::optional<std::uint64_t> sequence = handler->find_snapshot_sequence();
+    if (sequence && index == *first_index && coverage > FeedCoverage{0, *sequence})
+      world.truth.report_liveness_violation("P7: a snapshot did not replace a less complete table" +
+                                            world.describe_readers());
   }
-}
-
-// No publisher may supply the updates of the last run below this index: a handler has stated a loss there, and the
-// stream has the feed gap of that loss.
-std::uint64_t find_loss_index(const World& world) {
-  const StreamPosition& stream = world.hosts.back()->get_position();
-  std::uint64_t sequence = 0;
-  for (const FeedPosition& loss : world.truth.stated_losses) {
-    if (loss.session_id == stream.feed_session_id && loss.next_sequence <= stream.loss_sequence)
-      sequence = std::max(sequence, loss.next_sequence);
+  if (has_snapshot) {
+    reader.check_completeness(std::max<std::uint64_t>(run.find_index({0, coverage.complete_from}).value_or(0), 1),
+                              "P7: a field of the stream's snapshot is invalid",
+                              get_snapshot_symbols(world.feed, coverage.complete_from));
   }
-  const std::optional<std::uint64_t> index = world.feed.get_run().find_index({0, sequence});
-  // After messages without updates too, a feed gap leaves the initial values unknown.
-  return index ? std::max<std::uint64_t>(*index, 1) : 0;
+  if (!world.kinds.contains(kNoRefresh)) reader.check_completeness(0, "P7: a refreshed field is invalid");
 }
 
 void check_recovery(World& world, Outcome& outcome) {
   Truth& truth = world.truth;
+  // Otherwise a quiet moment makes readers stale.
+  if (world.config.feed_clock != FeedClock::kArrival) world.feed.are_heartbeats_untimed = false;
   if (!wait_until_stable(world, outcome)) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
   }
-  check_stated_losses(world);
-  const std::uint64_t loss_index = find_loss_index(world);
-  const auto get_index = [&](const Cursor& end) { return end.run_index == world.feed.get_run_index() ? end.index : 0; };
-  for (const auto& reader : world.readers) {
-    for (const FeedLine& line : world.feed_lines) {
-      const FeedHandler* const handler = line.get_handler();
-      const auto index = handler != nullptr ? handler->get_first_contiguous_index() : std::nullopt;
-      // A standby that has found an altered quote cannot tell whether its own state is the wrong one.
-      const auto host_index = static_cast<std::uint32_t>(&line - world.feed_lines.data());
-      const std::uint64_t min_index =
-          std::max(get_index(truth.contradicted_end), get_index(truth.differing_ends[host_index]));
-      if (!index || !can_supply_state(world, line)) continue;
-      reader->check_completeness(std::max({*index, min_index, loss_index}),
-                                 "P7: a field stays invalid although a running publisher has it");
-      const std::optional<FeedHandler::Restatement> restatement = handler->find_restatement();
-      // Tables with other ids cannot be merged.
-      if (restatement && restatement->index > loss_index && world.now_ns - restatement->time_ns > kMaxFailoverNs &&
-          !world.kinds.contains(kDifferentIds)) {
-        reader->check_completeness(restatement->index, "P7: a field stays invalid although a handler has restated it",
-                                   restatement->symbol_indexes);
-      }
-    }
-    if (!world.kinds.contains(kNoRefresh) ||
-        (world.kinds.contains(kTimedRestatements) && !world.kinds.contains(kRareHeartbeats))) {
-      reader->check_completeness(0, "P7: a refreshed field is invalid");
-    }
-  }
+  for (const auto& reader : world.readers) check_completeness(world, *reader);
   // The fallback to a full snapshot would otherwise hide a wrong difference.
   for (const auto& host : world.hosts) {
     if (host->get_counters()[Counter::kSnapshotsRefused].get() != 0)
@@ -328,15 +322,20 @@ void check_recovery(World& world, Outcome& outcome) {
 }  // namespace
 
 FaultKinds resolve_fault_kinds(FaultKinds kinds) {
-  if (kinds.contains(kSplitRestatements)) {
-    kinds.insert(FaultKinds{kLateJoins, kNoRefresh, kSequenceJumps});
-    kinds.erase({kTimedRestatements, kUnsequencedFeed});
+  if (kinds.contains(kReplay)) {
+    for (const FaultKinds others : {kUdpKinds, kLinkedKinds, kSequencedKinds}) kinds.erase(others);
+    kinds.insert(kAgesFromArrival);
   }
+  if (kinds.contains(kPartialSnapshots)) kinds.insert(kHandlerSnapshots);
   if (kinds.contains(kWallClockSteps)) kinds.erase({kConstantFaults, kCleanFailovers});
   if (kinds.contains(kUnsequencedFeed)) kinds.erase(kSequencedKinds);
   if (kinds.contains_any(kLinkedKinds)) kinds.erase(kUdpKinds);
   if (kinds.contains_any(kUdpKinds)) kinds.insert(kUdpFeed);
   if (kinds.contains(kDifferentDatagram)) kinds.insert(kMirror);
+  if (kinds.contains(kAgesFromArrival)) kinds.erase({kDeclaredClock});
+  // A probed clock never steps.
+  if (kinds.contains(kSourceClockSteps) && !kinds.contains(kAgesFromArrival)) kinds.insert(kDeclaredClock);
+  if (has_one_publisher(kinds)) kinds.erase({kCleanFailovers});
   return kinds;
 }
 
@@ -344,10 +343,12 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   Random random(~seed);
   const std::int64_t percent = random.choose({10, 25, 50});
   FaultKinds kinds;
-  for (std::size_t index = 0; index < static_cast<std::size_t>(kSplitRestatements); ++index) {
+  for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
     const auto kind = static_cast<FaultKind>(index);
-    const bool is_rare = FaultKinds{kConstantFaults, kCleanFailovers, kUnsequencedFeed}.contains(kind);
-    if (random.draw_percent(is_rare ? 10 : percent)) kinds.insert(kind);
+    const bool is_rare = FaultKinds{kConstantFaults,  kCleanFailovers,   kUnsequencedFeed, kDeclaredClock,
+                                    kAgesFromArrival, kSourceClockSteps, kWallClockSteps}
+                             .contains(kind);
+    if (random.draw_percent(kind == kReplay ? 3 : is_rare ? 10 : percent)) kinds.insert(kind);
   }
   const bool is_udp = random.draw_percent(45) && !excluded.contains(kUdpFeed);
   kinds.erase(is_udp ? kLinkedKinds : kUdpKinds);
@@ -361,7 +362,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
   const bool has_constant_faults = kinds.contains(kConstantFaults);
   const bool has_clean_failovers = kinds.contains(kCleanFailovers);
   const bool is_failover_run =
-      (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults && !kinds.contains(kWallClockSteps);
+      (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults && !kinds.contains_any({kWallClockSteps, kReplay});
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
   if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
@@ -371,6 +372,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
   world.truth.defers_liveness_violations = true;
   world.is_traced = is_traced;
   draw_feed_paths(world);
+  draw_clocks(world);
   log_topology(world);
   plant_bug(world, bug);
   Outcome outcome;

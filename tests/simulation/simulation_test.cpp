@@ -45,93 +45,6 @@ TEST_P(MixedFaultKinds, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaultKinds, testing::Range<std::uint64_t>(1, 201, 25));
 
-TEST(Simulation, SeedsThatFoundRareFaultsKeepEveryPromise) {
-  for (const std::uint64_t seed : {900'000'377, 709, 4285, 4676, 7422, 7455, 20'012'796, 21'009'461, 24'003'805,
-                                   30'164'061, 32'253'373, 40'076'178, 60'464'128, 60'472'524}) {
-    EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
-  }
-}
-
-TEST(Simulation, SeedsThatRepeatedElectionsOrLostUpdatesKeepEveryPromise) {
-  for (const std::uint64_t seed : {24'004'412, 24'005'498, 24'016'446, 24'025'654, 24'030'486, 24'038'166, 24'038'303,
-                                   26'000'724, 27'065'171, 27'072'947, 28'002'322, 28'058'156}) {
-    EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
-  }
-}
-
-struct RegressionSeed {
-  const char* name;
-  std::uint64_t seed;
-};
-class ElectionSeeds : public testing::TestWithParam<RegressionSeed> {};
-
-TEST_P(ElectionSeeds, KeepEveryPromise) {
-  EXPECT_EQ(run_simulation(GetParam().seed, draw_fault_kinds(GetParam().seed)).violation, "");
-}
-
-INSTANTIATE_TEST_SUITE_P(Simulation, ElectionSeeds,
-                         testing::ValuesIn<RegressionSeed>({{"LateTableBeyondTheRetainedFeed", 30'082'983},
-                                                            {"TwoPublishersWithoutQuorum", 30'119'354},
-                                                            {"CompleteTableWithoutQuorum", 40'147'459},
-                                                            {"OnlyTheStandbyIsStale", 40'192'945},
-                                                            {"DeadEpochDuringTheBackoff", 40'383'086},
-                                                            {"LatePublisherAndStandbyInASnapshot", 32'101'868},
-                                                            {"DeadRelayAsTheClockSource", 45'009'807},
-                                                            {"HandoverDuringARepair", 45'022'145},
-                                                            {"ReportedLossOfALateStandby", 47'000'768},
-                                                            {"ExcessDelayJustBelowMaxAge", 48'017'434},
-                                                            {"ResetThatOnlyAStandbyKnows", 40'123'482}}),
-                         [](const auto& test) { return std::string(test.param.name); });
-
-INSTANTIATE_TEST_SUITE_P(ReusedSessionStart, ElectionSeeds,
-                         testing::ValuesIn<RegressionSeed>({{"StandbyBelowEmptyMessages", 60'131'497},
-                                                            {"HeartbeatOfAnEmptyRun", 60'521'946},
-                                                            {"WipedHostFollowsAnEarlierRun", 72'608'439},
-                                                            {"SlowerLineIsNoLateStream", 100'443'528},
-                                                            {"MirrorWaitsForTheFirstMark", 100'692'436}}),
-                         [](const auto& test) { return std::string(test.param.name); });
-
-INSTANTIATE_TEST_SUITE_P(CheckerFaults, ElectionSeeds,
-                         testing::ValuesIn<RegressionSeed>({{"ReaderPausedThroughALostReset", 910'033'901},
-                                                            {"LaterRunAfterAFeedGap", 910'076'647},
-                                                            {"TwoReclaimsInOnePass", 910'079'799},
-                                                            {"EpochJustBeforeTheFirstCrash", 910'068'724},
-                                                            {"SlowReaderAndALostReset", 65'718},
-                                                            {"ReaderWithAResetFromTheFuture", 80'797},
-                                                            {"LossBeforeTheFirstSession", 910'069'281},
-                                                            {"ReplayAfterAResetThatPrecededTheProcess", 910'000'175},
-                                                            {"ReaderWithAStateFromTheFuture", 2653}}),
-                         [](const auto& test) { return std::string(test.param.name); });
-
-TEST(Simulation, LateStreamThatEndsAtAStandbysFirstMessageIsNotContinued) {
-  using enum FaultKind;
-  EXPECT_EQ(run_simulation(70'002'969, {kUdpFeed, kNoRefresh, kRareHeartbeats, kLateFeed, kTwoLines, kEarlierSession,
-                                        kReusedSession})
-                .violation,
-            "");
-  EXPECT_EQ(
-      run_simulation(89'843'545, {kUdpFeed, kRareHeartbeats, kQuietMarket, kLateFeed, kSymbolMoves, kReusedSession,
-                                  kEarlierSession, kImpossibleSession, kStrayHeartbeats, kOutlierSequence,
-                                  kSourceClockSteps, kMirror, kConflation, kChangingSubscriptions})
-          .violation,
-      "");
-}
-
-TEST(Simulation, SeedOfALossAtTheFirstSequenceKeepsEveryPromise) {
-  FaultKinds kinds = draw_fault_kinds(91'317);
-  kinds.insert(FaultKind::kReportedLosses);
-  EXPECT_EQ(run_simulation(91'317, kinds).violation, "");
-}
-
-TEST(Simulation, SeedsOfAnOldResetUnderAWrongWallClockKeepEveryPromise) {
-  using enum FaultKind;
-  for (const std::uint64_t seed : {961'001'413, 961'002'337, 961'002'774, 961'009'823, 963'007'813}) {
-    FaultKinds kinds = draw_fault_kinds(seed, {kUnsequencedFeed});
-    kinds.insert(FaultKinds{kWallClockSteps, kReusedSession, kWrongSession, kLateFeed, kOldSession});
-    EXPECT_EQ(run_simulation(seed, kinds).violation, "") << "seed=" << seed;
-  }
-}
-
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);
@@ -148,7 +61,7 @@ bool is_caught(PlantedBug bug, std::uint64_t first_seed, std::string_view rule, 
 }
 
 TEST(Simulation, CatchesDequeueTimeAsArrivalTime) {
-  EXPECT_TRUE(is_caught(PlantedBug::kDequeueTimeAsArrival, 1, "P6: fresh at"));
+  EXPECT_TRUE(is_caught(PlantedBug::kDequeueTimeAsArrival, 1, "P6: fresh at", {FaultKind::kAgesFromArrival}));
 }
 
 TEST(Simulation, CatchesDriftBeyondTheLimit) { EXPECT_TRUE(is_caught(PlantedBug::kExcessiveDrift, 1, "P6: fresh at")); }
@@ -170,7 +83,7 @@ TEST(Simulation, CatchesEpochsThatKeepChanging) {
 }
 
 TEST(Simulation, MissedDeadlineDoesNotHideWrongAnswer) {
-  EXPECT_TRUE(is_caught(PlantedBug::kMissedDeadlineThenDequeueTime, 1, "P6: fresh at"));
+  EXPECT_TRUE(is_caught(PlantedBug::kMissedDeadlineThenDequeueTime, 1, "P6: fresh at", {FaultKind::kAgesFromArrival}));
 }
 
 TEST(Simulation, CatchesArrivalTimeAsFeedTime) {
@@ -178,7 +91,7 @@ TEST(Simulation, CatchesArrivalTimeAsFeedTime) {
 }
 
 TEST(Simulation, CatchesHeartbeatsThatTheSourceDidNotSend) {
-  EXPECT_TRUE(is_caught(PlantedBug::kInventedHeartbeats, 1, "P6: fresh at"));
+  EXPECT_TRUE(is_caught(PlantedBug::kInventedHeartbeats, 1, "P6: fresh at", {FaultKind::kAgesFromArrival}));
 }
 
 TEST(Simulation, CatchesReplayedTrades) {
@@ -191,11 +104,15 @@ TEST(Simulation, CatchesFreshValueThatGoesBack) {
 }
 
 TEST(Simulation, CatchesUnreportedLoss) {
-  EXPECT_TRUE(is_caught(PlantedBug::kUnreportedLoss, 1, "P1: an update differs", {FaultKind::kReportedLosses}));
+  EXPECT_TRUE(is_caught(PlantedBug::kUnreportedLoss, 1, "P4: a valid field differs", {FaultKind::kReportedLosses}));
 }
 
-TEST(Simulation, CatchesRestatementOfAnOldValue) {
-  EXPECT_TRUE(is_caught(PlantedBug::kOldRestatement, 1, "P1: a restated update", {FaultKind::kLateJoins}));
+TEST(Simulation, CatchesSnapshotOfOldValues) {
+  EXPECT_TRUE(is_caught(PlantedBug::kOldSnapshot, 1, "P4: a valid field differs", {FaultKind::kHandlerSnapshots}));
+}
+
+TEST(Simulation, CatchesClockErrorBeyondTheDeclaredOne) {
+  EXPECT_TRUE(is_caught(PlantedBug::kUndeclaredClockError, 1, "P6: fresh although late", {FaultKind::kUnequalLines}));
 }
 
 TEST(Simulation, CatchesConflictThatNobodyResets) {

@@ -50,7 +50,7 @@ TEST_F(ReadinessOfStandby, LinkedHandlersRequestLastsUntilAStandbyIsReady) {
 }
 
 TEST_F(ReadinessOfStandby, StandbyWhoseFeedTrailsTheStreamIsReadyInANewSession) {
-  delay_feed(kStandby, 4 * kMillisecondNs);
+  delay_feed(kStandby, kMillisecondNs);
   world_.burst_size = 2;
   world_.burst_end_ns = kNeverNs;
   world_.run_for(kSecondNs);

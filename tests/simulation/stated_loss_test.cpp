@@ -1,83 +1,131 @@
-// A loss that a handler states has no position, so no other table may repair it.
+// Losses that one handler states, and kFeedGap updates, which every handler has.
 
-#include "simulation/failover_fixture.hpp"
+#include "simulation/scripted_cluster_fixture.hpp"
 
 namespace furlong::simulation {
 namespace {
 
-class StatedLoss : public FailoverFixture<keep_config, FaultKind::kReportedLosses> {
+constexpr Update kGapUpdate{.kind = UpdateKind::kFeedGap};
+
+// The parameter is the host whose handler states the loss.
+class StatedLoss : public ScriptedClusterFixture, public testing::WithParamInterface<std::uint32_t> {
  protected:
-  // Returns the feed sequence at which the handler stated it.
-  std::uint64_t state_loss(std::uint32_t host_index) {
-    world_.truth.allows_feed_gaps = true;
-    world_.hosts[host_index]->report_feed_loss();
-    return world_.hosts[host_index]->get_publisher()->get_admission().get_position().next_sequence;
-  }
+  [[nodiscard]] static std::uint32_t get_other_index() { return 1 - GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(EitherHandler, StatedLoss, testing::Values(0U, 1U));
 
-  void restate_instruments(std::uint32_t host_index) {
-    const FeedRun& run = world_.feed.get_run();
-    std::vector<Update> updates;
-    for (std::uint32_t index = 0; index < world_.feed.get_symbol_count(); ++index)
-      run.restate_symbol(index, run.get_size(), updates);
-    world_.hosts[host_index]->publish(FeedRestatement{run.get_session_start_ns(), run.get_next_sequence(), updates});
-  }
+TEST_P(StatedLoss, IsSuppliedByTheOtherHandler) {
+  open_session();
+  hosts_[GetParam()]->report_feed_loss();
+  send_message({make_trade(0, 1, {101, 30})}, 1U << get_other_index());
+  send_updates_for(300 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 30U);
+  EXPECT_EQ(reader_.gap_count, 0U);
+  EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), GetParam() == kPrimary ? 1U : 0U);
+}
 
-  void expect_lasting_gap(std::uint64_t loss_sequence) {
-    for (const std::int64_t end_ns = world_.now_ns + 600 * kMillisecondNs; world_.now_ns < end_ns; world_.step())
-      ASSERT_GE(world_.hosts.back()->get_position().complete_from, loss_sequence) << world_.log;
-    EXPECT_TRUE(are_plain_readers_live(first_epoch_)) << world_.log;
+TEST_P(StatedLoss, OfAHandlerThatThenCrashesCostsNoField) {
+  open_session();
+  send_message(make_opening(101), 1U << get_other_index());
+  hosts_[GetParam()]->report_feed_loss();
+  crash_host(GetParam());
+  send_updates_for(300 * kMillisecondNs, make_bid(102));
+  EXPECT_EQ(get_fresh_bid(), 102);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_P(StatedLoss, IsAFeedGapIfTheOtherHandlerCrashesBeforeItSuppliesIt) {
+  open_session();
+  hosts_[GetParam()]->report_feed_loss();
+  crash_host(get_other_index());
+  send_updates_for(kSecondNs, make_bid(102));
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  EXPECT_NE(reader_.gap_count, 0U);
+}
+
+TEST_P(StatedLoss, OfBothHandlersInAQuietMarketIsAFeedGap) {
+  open_session();
+  for (const std::uint32_t index : {GetParam(), get_other_index()}) {
+    hosts_[index]->report_feed_loss();
+    send_heartbeats_for(500 * kMillisecondNs);
   }
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+}
+
+TEST_P(StatedLoss, OfTheOnlyRunningHandlerAtTheFirstSequenceLeavesTheVolumeUnknown) {
+  send_heartbeats_for(500 * kMillisecondNs);
+  crash_host(get_other_index());
+  hosts_[GetParam()]->report_feed_loss();
+  send_openings_for(kSecondNs, 101);
+  EXPECT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), std::nullopt);
+  send_message({make_trade_summary(0, 1, {.last_trade = {101, 30}, .volume = 30})});
+  run_for(kMillisecondNs);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 30U);
+}
+
+// The parameter is the host that crashes.
+class GapUpdate : public StatedLoss {};
+INSTANTIATE_TEST_SUITE_P(EitherHandler, GapUpdate, testing::Values(0U, 1U));
+
+TEST_P(GapUpdate, VoidsTheUpdatesBeforeItAndOutlastsEitherHandler) {
+  open_session();
+  std::vector updates = make_opening(101);
+  updates.push_back(kGapUpdate);
+  send_message(updates);
+  crash_host(GetParam());
+  send_heartbeats_for(kSecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
+  send_openings_for(5 * kMillisecondNs, 102);
+  EXPECT_EQ(get_fresh_bid(), 102);
+}
+
+TEST_P(GapUpdate, InTheFirstMessageOfASessionOutlastsEitherHandler) {
+  open_session();
+  const std::int64_t start_ns = kWallOriginNs + now_ns_;
+  std::vector updates = make_opening(200);
+  updates.insert(updates.begin(), kGapUpdate);
+  publish_to_hosts(FeedMessage{start_ns, 1, start_ns, 0, updates});
+  run_for(kMillisecondNs);
+  crash_host(GetParam());
+  for (int count = 0; count < 600; ++count, run_for(kMillisecondNs))
+    publish_to_hosts(FeedHeartbeat{start_ns, 2, kWallOriginNs + now_ns_});
+  EXPECT_EQ(get_fresh_bid(), 200);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), std::nullopt);
+}
+
+class ThreeHandlers : public ScriptedClusterFixture {
+ protected:
+  static constexpr std::uint32_t kThird = 2;
+
+  ThreeHandlers() : ScriptedClusterFixture(3) {}
 };
 
-TEST_F(StatedLoss, OfTheActivePublisherIsWrittenAtOnceAndCausesNoTakeover) {
-  const std::uint64_t loss_sequence = state_loss(kPrimary);
-  EXPECT_EQ(world_.hosts[kPrimary]->get_position().complete_from, loss_sequence);
-  world_.run_for(kMillisecondNs);
-  expect_lasting_gap(loss_sequence);
-  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
-  EXPECT_EQ(world_.count_ready_standbys(), 1U);
+TEST_F(ThreeHandlers, GapUpdateReachesReadersThroughAPublisherThatWasCutOff) {
+  open_session();
+  drop_datagrams(kAllHosts, 1U << kThird, 300 * kMillisecondNs);
+  drop_datagrams(1U << kThird, kAllHosts, 300 * kMillisecondNs);
+  send_message({kGapUpdate});
+  for (const std::uint32_t index : {kPrimary, kStandby}) crash_host(index);
+  send_heartbeats_for(2 * kSecondNs);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  EXPECT_EQ(get_fresh_bid(), 0);
 }
 
-TEST_F(StatedLoss, OfAStandbyThatThenExitsReachesTheReaders) {
-  const std::uint64_t loss_sequence = state_loss(kStandby);
-  world_.hosts[kStandby]->stop_writer(kNeverNs);
-  world_.run_for(3 * kMillisecondNs);
-  expect_lasting_gap(loss_sequence);
-}
-
-TEST_F(StatedLoss, OfBothHandlersAtDifferentSequencesReachesTheReaders) {
-  state_loss(kPrimary);
-  world_.run_for(10 * kMillisecondNs);
-  const std::uint64_t loss_sequence = state_loss(kStandby);
-  world_.run_for(3 * kMillisecondNs);
-  expect_lasting_gap(loss_sequence);
-  EXPECT_EQ(world_.count_ready_standbys(), 1U);
-}
-
-TEST_F(StatedLoss, ThatOnlyPlainHostsKnowReachesAReturningStandby) {
-  isolate_host(kStandby, 300 * kMillisecondNs);
-  world_.run_for(200 * kMillisecondNs);
-  const std::uint64_t loss_sequence = state_loss(kPrimary);
-  world_.run_for(10 * kMillisecondNs);
-  for (const std::uint32_t host_index : {kPrimary, 2U, 3U}) {
-    world_.hosts[host_index]->crash_writer(kNeverNs);
-    world_.hosts[host_index]->crash_server(kNeverNs);
-  }
-  expect_lasting_gap(loss_sequence);
-}
-
-TEST_F(StatedLoss, IsRepairedByARestatementOfOnlyTheStandby) {
-  world_.feed.get_run().stop_defining();
-  // In a quiet market both tables have the gap at one sequence. Otherwise the stream's is later.
-  for (const std::int64_t quiet_ns : {10 * kMillisecondNs, std::int64_t{0}}) {
-    const std::uint32_t standby_index = world_.hosts[kPrimary]->get_publisher()->is_active() ? kStandby : kPrimary;
-    world_.quiet_market_end_ns = world_.now_ns + quiet_ns;
-    state_loss(standby_index);
-    restate_instruments(standby_index);
-    world_.run_for(500 * kMillisecondNs);
-    ASSERT_TRUE(world_.find_settled_epoch()) << world_.log;
-    expect_complete_state();
-  }
+TEST_F(ThreeHandlers, LossOfTheSlowestKeepsTheValuesOfOneWithoutIt) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_message({make_bid(101)}, 1U << kStandby);
+  send_updates_for(200 * kMillisecondNs, make_trade(0, 1, {101, 1}));
+  hosts_[kThird]->report_feed_loss();
+  send_heartbeats_for(kSecondNs);
+  EXPECT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 200U);
+  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 }  // namespace

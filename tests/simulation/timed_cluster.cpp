@@ -11,6 +11,7 @@ ClusterConfig make_config(const TimedCluster::Options& options) {
   ClusterConfig config{
       .stream = "timed", .max_instruments = options.instrument_count, .max_age_ns = options.max_age_ns};
   config.transport = options.transport;
+  config.feed_clock = FeedClock::kArrival;
   config.reorder_window_updates = options.ring_slots / 2;
   config.retained_feed_updates = 1U << 16U;
   for (std::uint32_t index = 0; index < options.host_count; ++index) {

@@ -5,12 +5,7 @@
 namespace furlong::simulation {
 namespace {
 
-class TrailingMark : public ScriptedClusterFixture {
- protected:
-  void send_heartbeats_for(std::int64_t duration_ns) {
-    for (const std::int64_t end_ns = now_ns_ + duration_ns; now_ns_ < end_ns; run_for(kMillisecondNs)) send_heartbeat();
-  }
-};
+using TrailingMark = ScriptedClusterFixture;
 
 TEST_F(TrailingMark, OfAnOldSegmentIsNoEarlierUseOfTheSessionStart) {
   open_session();
@@ -21,7 +16,7 @@ TEST_F(TrailingMark, OfAnOldSegmentIsNoEarlierUseOfTheSessionStart) {
   ASSERT_EQ(get_fresh_bid(), 101);
   crash_host(kStandby);
   while (!hosts_[kPrimary]->can_publish()) run_for(kMillisecondNs);
-  restate_values(kPrimary, make_opening(101));
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
   send_heartbeats_for(kSecondNs);
   ASSERT_TRUE(get_publisher(kPrimary).is_active());
   EXPECT_EQ(get_fresh_bid(), 101);

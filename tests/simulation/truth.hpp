@@ -17,13 +17,8 @@ struct Truth {
   struct EpochRecord {
     Epoch previous_epoch;  // Zero unless it is a continuation, which has that epoch's sequences below first_sequence.
     std::uint64_t first_sequence = 0;
-    std::uint64_t takeover_end_sequence = 0;     // A continuation wrote the updates below it when it started.
-    bool has_feed_gap = false;                   // At its start.
-    std::uint64_t reset_serial = 0;              // Of the operator's reset that it follows.
-    std::set<std::uint64_t> inserted_sequences;  // Of restated updates and placeholders, which no message has.
-    std::map<std::uint64_t, Cursor> cursors;     // Before some sequences, as the first reader there saw them.
-
-    std::set<std::uint64_t> empty_message_sequences;  // The inserted_sequences that complete a feed sequence.
+    std::uint64_t generation = 0;
+    std::map<std::uint64_t, Cursor> cursors;  // Before some sequences, as the first reader there saw them.
   };
   // A quote of which one publisher got another version.
   struct Alteration {
@@ -42,53 +37,40 @@ struct Truth {
     while (sequence < epochs.at(epoch).first_sequence) epoch = epochs.at(epoch).previous_epoch;
     return epoch;
   }
-  [[nodiscard]] bool is_inserted(const Epoch& epoch, std::uint64_t sequence) const {
-    return has_insertions && epochs.at(find_publishing_epoch(epoch, sequence)).inserted_sequences.contains(sequence);
-  }
-  // True if a later continuation has another publisher's copy of an update below end_sequence, and the copies differ by
-  // a restatement or by their handlers. A host that got `epoch` up to there cannot enter it (P8's limits).
+  // True if a later continuation has another publisher's copy of an update below end_sequence, and the two handlers
+  // normalize differently. A host that got `epoch` up to there cannot enter it (P8's limits).
   [[nodiscard]] bool has_differing_copy(const Epoch& epoch, std::uint64_t end_sequence) const {
-    const bool do_handlers_differ =
-        feed.get_fault_kinds().contains_any({FaultKind::kDifferentIds, FaultKind::kDifferentTimes});
+    if (!feed.get_fault_kinds().contains_any({FaultKind::kDifferentIds, FaultKind::kDifferentTimes})) return false;
     for (const auto& [later_epoch, record] : std::ranges::subrange(epochs.upper_bound(epoch), epochs.end())) {
       if (find_publishing_epoch(later_epoch, 0) != find_publishing_epoch(epoch, 0)) continue;
       for (std::uint64_t sequence = end_sequence; sequence-- != 0;) {
         const Epoch own = find_publishing_epoch(epoch, sequence);
         const Epoch other = find_publishing_epoch(later_epoch, sequence);
         if (own == other) break;
-        if ((do_handlers_insert && (is_inserted(own, sequence) || is_inserted(other, sequence))) ||
-            (do_handlers_differ && epoch_hosts.at(own) != epoch_hosts.at(other))) {
-          return true;
-        }
+        if (epoch_hosts.at(own) != epoch_hosts.at(other)) return true;
       }
     }
     return false;
   }
 
-  const FeedModel& feed;
+  FeedModel& feed;
   AgeChecker ages;
   bool allows_feed_gaps = true;
   bool defers_liveness_violations = false;  // The run then continues, so that they cannot hide a wrong answer.
   std::string liveness_violation;           // The first one.
   std::map<Epoch, std::uint32_t> epoch_hosts;
   std::map<Epoch, EpochRecord> epochs;
-  bool has_insertions = false;
-  bool do_handlers_insert = false;    // Otherwise only a takeover after a feed gap may restate.
   std::uint64_t earlier_gap_end = 0;  // The feed sequence after a feed gap that preceded the current failover.
   std::vector<Alteration> alterations;
   // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.
   std::set<std::pair<std::uint32_t, std::uint64_t>> contradicted_processes;  // Host index and process count.
   Cursor contradicted_end;
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
-  std::vector<FeedPosition> stated_losses;         // Since the last reset of the feed.
   // Host index, run index and feed sequence of each message that a handler has passed without its updates.
   std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>> emptied_messages;
-  // The publishers that have yet to learn of the last reset of the clock, and so must keep their best delay.
-  std::set<std::uint32_t> clock_reset_hosts;
-  std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.
-  std::uint64_t stored_reset_ms = 0;                     // The latest reset that a segment or a publisher still has.
-  std::map<std::uint64_t, std::uint64_t> reset_serials;  // By StateTimes::reset_ms.
-  std::uint64_t digest = 0;                              // Of every event that any reader saw.
+  std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
+  std::set<std::uint64_t> generations;       // Those that the operator has started.
+  std::uint64_t digest = 0;                  // Of every event that any reader saw.
   std::uint64_t fresh_answer_count = 0;
 };
 

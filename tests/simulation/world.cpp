@@ -7,23 +7,33 @@
 #include "simulation/description.hpp"
 
 namespace furlong::simulation {
+namespace {
+
+ClusterConfig set_feed_clock(ClusterConfig config, FaultKinds kinds) {
+  using enum FaultKind;
+  const bool is_declared = kinds.contains(kDeclaredClock) || !kinds.contains(kUdpFeed);
+  config.feed_clock = kinds.contains(kAgesFromArrival) ? FeedClock::kArrival
+                      : is_declared                    ? FeedClock::kDeclared
+                                                       : FeedClock::kProbed;
+  return config;
+}
+
+}  // namespace
 
 World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps, FaultKinds fault_kinds)
     : random(generator),
-      config(std::move(cluster)),
+      config(set_feed_clock(std::move(cluster), fault_kinds)),
       kinds(fault_kinds),
       feed(random, config.max_instruments, kinds, now_ns),
       truth{feed, AgeChecker(config), allows_feed_gaps},
       network(config, random) {
   using enum FaultKind;
-  truth.do_handlers_insert = kinds.contains_any({kVariableMessages, kLateJoins, kTimedRestatements, kReportedLosses});
-  truth.has_insertions = !kinds.contains_any({kUdpFeed, kUnsequencedFeed});
   const auto first_sequence = random.choose<std::uint64_t>({1, (std::uint64_t{1} << 32U) - 300});
   for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
     Host& host = *hosts.emplace_back(std::make_unique<Host>(config, index, network, random, first_sequence));
     host.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
     host.is_feed_shared = kinds.contains(kUdpFeed);
-    host.records_insertions = truth.has_insertions;
+    host.is_replay = kinds.contains(kReplay);
     for (std::uint32_t count = 0; count < kReadersPerHost; ++count) {
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));
     }
@@ -49,10 +59,6 @@ void World::step() {
   run_stray_senders();
   for (const auto& host : hosts) host->set_time(now_ns);
   feed_operator.step(*this);
-  truth.stored_reset_ms =
-      std::ranges::max(hosts | std::views::transform([](const auto& host) {
-                         return std::max(host->get_reset_time_ms(), host->get_admission_times().reset_ms);
-                       }));
   if (feed.has_reused_session()) record_feed_positions();
   for (std::uint32_t index = 0; index < hosts.size(); ++index) step_host(index);
   if (is_traced) trace_hosts();
@@ -83,24 +89,12 @@ void World::step_host(std::uint32_t host_index) {
   }
   feed_lines[host_index].deliver_items(now_ns);
   host.step(now_ns);
+  for (const std::uint64_t generation : host.take_started_generations()) truth.generations.insert(generation);
   for (const StreamState& state : host.take_started_epochs()) record_epoch(host_index, state);
-  for (const auto& [epoch, sequence, is_message] : host.take_insertions()) {
-    Truth::EpochRecord& record = truth.epochs[epoch];
-    if (!truth.do_handlers_insert && (!record.has_feed_gap || sequence >= record.takeover_end_sequence))
-      throw std::runtime_error("P1: a restatement that no handler made, outside a takeover after a feed gap");
-    record.inserted_sequences.insert(sequence);
-    if (is_message) record.empty_message_sequences.insert(sequence);
-  }
   if (truth.contradicted_processes.contains({host_index, host.get_process_count()}) &&
       host.get_publisher() != nullptr && host.get_publisher()->get_readiness() == StandbyReadiness::kFeedDiffers) {
     truth.differing_ends[host_index] = {feed.get_run_index(), feed.get_run().get_size()};
   }
-  const ReaderChecker& reader = *readers[std::size_t{host_index} * kReadersPerHost];
-  std::optional<std::uint32_t> active_index;
-  if (reader.is_live() && host.can_publish()) active_index = truth.epoch_hosts.at(reader.get_epoch());
-  // A publisher that has left the epoch tells nobody what it learns.
-  if (active_index && hosts[*active_index]->get_active_epoch() != reader.get_epoch()) active_index.reset();
-  truth.ages.record_liveness(host_index, active_index, network.get_max_delay_ns(), now_ns);
 }
 
 void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
@@ -115,17 +109,22 @@ void World::record_epoch(std::uint32_t host_index, const StreamState& state) {
     record_epoch(host_index, previous);
   }
   if (!truth.epoch_hosts.emplace(state.epoch, host_index).second) throw std::runtime_error("P1: an epoch was reused");
-  truth.epochs[state.epoch].reset_serial = truth.reset_serials[state.times.reset_ms];
-  truth.epochs[state.epoch].takeover_end_sequence = state.epoch_start.is_continuation() ? state.next_sequence : 0;
-  truth.epochs[state.epoch].has_feed_gap = state.complete_from != 0;
+  truth.epochs[state.epoch].generation = state.feed_generation;
   truth.epochs[state.epoch].previous_epoch = continuation.previous_epoch;
   truth.epochs[state.epoch].first_sequence = state.epoch_start.is_continuation() ? continuation.first_sequence : 0;
-  if (!state.epoch_start.is_continuation() && state.complete_from != 0 &&
+  if (!state.epoch_start.is_continuation() && state.coverage.complete_from != 0 &&
       truth.contradicted_processes.erase({host_index, hosts[host_index]->get_process_count()}) != 0)
     truth.contradicted_end = {feed.get_run_index(), feed.get_run().get_size()};
-  write_log(fmt::format("host={} starts epoch={} {} complete_from={} sequence={} continues={}:{}", host_index,
-                        describe_epoch(state.epoch), describe_position(state.get_feed_position()), state.complete_from,
-                        state.next_sequence, describe_epoch(continuation.previous_epoch), continuation.first_sequence));
+  write_log(fmt::format("host={} starts epoch={} {} {} sequence={} continues={}:{}", host_index,
+                        describe_epoch(state.epoch), describe_position(state.get_feed_position()),
+                        describe_table(state), state.next_sequence, describe_epoch(continuation.previous_epoch),
+                        continuation.first_sequence));
+}
+
+// A replay has only heartbeats until its publisher is ready.
+bool World::is_replay_waiting() const {
+  const Host& host = *hosts.front();
+  return host.is_replay && feed.get_run().get_size() == 0 && !(host.can_publish() && host.get_publisher()->is_ready());
 }
 
 void World::generate_feed() {
@@ -133,7 +132,7 @@ void World::generate_feed() {
   FeedRun& run = feed.get_run();
   const bool is_rare = kinds.contains(FaultKind::kRareHeartbeats);
   if (is_rare) next_feed_message_ns_ = now_ns + 40 * kMillisecondNs;
-  if (now_ns >= quiet_market_end_ns) {
+  if (now_ns >= quiet_market_end_ns && !is_replay_waiting()) {
     const std::int64_t event_count = now_ns < burst_end_ns ? burst_size : random.draw(-1, 2);
     for (std::int64_t count = 0; count < event_count; ++count) run.generate_event();
     if (++feed_step_count_ % 8 == 0) run.generate_refresh();
@@ -159,7 +158,7 @@ std::int64_t World::send_feed_item(const FeedItem& item) {
                           item.end_sequence, item.begin_index, item.end_index));
   }
   std::int64_t arrival_ns = 0;
-  for (FeedLine& line : feed_lines) arrival_ns = std::max(arrival_ns, line.send_item(item));
+  for (FeedLine& line : feed_lines) arrival_ns = std::max(arrival_ns, line.send_item(item, now_ns));
   return arrival_ns;
 }
 

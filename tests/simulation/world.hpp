@@ -26,7 +26,7 @@ struct World {
     bool has_updates = true;
   };
 
-  // The publisher hosts must come first in `cluster`.
+  // The publisher hosts must come first in `cluster`. fault_kinds determine its feed_clock.
   World(const Random& generator, ClusterConfig cluster, bool allows_feed_gaps, FaultKinds fault_kinds = {});
 
   void step();
@@ -66,6 +66,7 @@ struct World {
   void record_epoch(std::uint32_t host_index, const StreamState& state);
   void trace_hosts();
   void record_feed_positions();
+  [[nodiscard]] bool is_replay_waiting() const;
   void generate_feed();
   void run_stray_senders();
   void step_host(std::uint32_t host_index);
