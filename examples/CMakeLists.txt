@@ -12,6 +12,9 @@ target_link_libraries(strategy PRIVATE furlong::client)
 add_executable(event_loop event_loop.cpp)
 target_link_libraries(event_loop PRIVATE furlong::client)
 
+add_executable(best_price best_price.cpp)
+target_link_libraries(best_price PRIVATE furlong::client)
+
 add_executable(reader reader.c)
 target_link_libraries(reader PRIVATE furlong::c)
 

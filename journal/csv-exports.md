@@ -26,6 +26,7 @@ cause: the format lacked a fact.
 | Refuse the merge | Chosen. The recordings and binary ranges have the facts, and already join with a gap exactly where a part is missing |
 
 A CSV is refused in a merge if it has `scheduled_time_ns`, or if its first row is a refresh or a feed gap, as in every export of release 0.3 that has a state. The test is on one row, so it precedes all output.
+It also applies after a repeated header, because `cat` of two exports would hide the same hole.
 A vendor's daily files have neither, and merge as before.
 
 ## The two new fields
@@ -42,4 +43,4 @@ An existing strategy ignores a new kind. Stored snapshots are converted when the
 
 ## Cost
 
-`merged_trace.cpp` has 107 lines instead of 341, and keeps no table of the state. A piece of a split CSV that happens to start with a refresh row is refused too; `cat` joins it.
+`merged_trace.cpp` has 107 lines instead of 341, and keeps no table of the state. A piece of a split CSV that happens to start with a refresh row is refused too; the pieces can be joined under one header.

@@ -28,6 +28,13 @@ enum class Status : std::uint8_t {
 
 inline constexpr std::int64_t kNeverFreshNs = std::numeric_limits<std::int64_t>::min();
 
+// Every subscribed update up to this one has been read.
+struct ReaderPosition {
+  Epoch epoch;
+  std::uint64_t sequence = 0;
+  friend bool operator==(const ReaderPosition&, const ReaderPosition&) = default;
+};
+
 // What accompanies an update.
 struct Delivery {
   Epoch epoch;

@@ -182,6 +182,9 @@ typedef struct FurlongSubscriberOptions {
   size_t prefix_count;
   bool starts_empty;
   bool conflate;  // Polls call on_change instead of on_update.
+  // The updates after this position precede the first snapshot, or are a gap. A zero epoch: start at the snapshot.
+  FurlongEpoch start_after_epoch;
+  uint64_t start_after_sequence;
 } FurlongSubscriberOptions;
 
 typedef struct FurlongDelivery {

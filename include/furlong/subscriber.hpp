@@ -43,6 +43,9 @@ struct SubscriberOptions {
   // Delivers on_change instead of on_update, so that a slow program stays live. Off, because the program no longer sees
   // each trade; turn it on if its callbacks cannot follow a burst (journal/conflation.md).
   bool conflate = false;
+  // The updates after this position precede the first snapshot, which includes them, and are not fresh. Those that the
+  // ring no longer has are a gap. A zero epoch: start at the snapshot.
+  ReaderPosition start_after;
 };
 
 // Reads one stream from this host's segment. It has no thread and no socket, and the writer never waits for it.
@@ -241,6 +244,13 @@ std::size_t Subscriber::poll(Handler&& handler) {
     switch (step) {
       case detail::PollStep::kUpdates:
         update_count += deliver_updates(handler);
+        break;
+      case detail::PollStep::kPastUpdate:
+        ++update_count;
+        if constexpr (detail::HandlesUpdates<Handler>) {
+          const Delivery& delivery = batch_->past_delivery;
+          handler.on_update(std::as_const(batch_->past_update), delivery);
+        }
         break;
       case detail::PollStep::kChange:
         ++update_count;

@@ -34,6 +34,7 @@ class UpdateKind(IntEnum):
     DEFINITION = 4
     TRADE_SUMMARY = 5
     INVALIDATION = 7
+    LAST_TRADE = 8
     USER_0 = 16
     USER_1 = 17
     USER_2 = 18

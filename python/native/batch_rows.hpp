@@ -66,7 +66,7 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
     row.ask_price = update.quote.ask_price;
     row.bid_size = update.quote.bid_size;
     row.ask_size = update.quote.ask_size;
-  } else if (update.kind == UpdateKind::kTrade) {
+  } else if (update.kind == UpdateKind::kTrade || update.kind == UpdateKind::kLastTrade) {
     row.price = update.trade.price;
     row.size = update.trade.size;
     row.conditions = update.trade_report.details.conditions;

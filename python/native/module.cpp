@@ -20,11 +20,15 @@ constexpr std::int64_t kDefaultTimeoutNs = 100 * kMillisecondNs;
 constexpr std::int64_t kDefaultBatchCount = 16384;
 constexpr std::int64_t kDefaultChangeCount = 1024;
 
+using PositionTuple = std::pair<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t>;  // (epoch, sequence)
+
 std::unique_ptr<PythonSubscriber> create_subscriber(
     const std::string& stream, const std::optional<std::vector<py::str>>& symbols,
     const std::optional<std::filesystem::path>& directory, const std::string& name, std::int64_t max_age_ns,
     std::int64_t max_lag_ns, bool replay_until_lapped, const py::object& wait_strategy, std::int64_t sleep_interval_ns,
-    const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate) {
+    const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate,
+    const std::optional<PositionTuple>& start_after) {
+  const auto [epoch, sequence] = start_after.value_or(PositionTuple());
   return std::make_unique<PythonSubscriber>(SubscriberOptions{
       .stream = stream,
       .symbols = encode_symbols(symbols),
@@ -37,7 +41,8 @@ std::unique_ptr<PythonSubscriber> create_subscriber(
       .sleep_interval_ns = sleep_interval_ns,
       .prefixes = encode_symbols(prefixes, "prefixes"),
       .starts_empty = starts_empty,
-      .conflate = conflate});
+      .conflate = conflate,
+      .start_after = {{epoch.first, epoch.second}, sequence}});
 }
 
 // Each makes a Python method from a const member function of Subscriber.
@@ -158,6 +163,7 @@ void declare_subscriber(py::module_& module) {
            "directory"_a = py::none(), "name"_a = "", "max_age_ns"_a = 0, "max_lag_ns"_a = 0,
            "replay_until_lapped"_a = false, "wait_strategy"_a = get_type("WaitStrategy").attr("SLEEP"),
            "sleep_interval_ns"_a = 0, "prefixes"_a = py::none(), "starts_empty"_a = false, "conflate"_a = false,
+           "start_after"_a = py::none(),
            "Instrument handles are the indexes in symbols. None subscribes to everything.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](PythonSubscriber& self, const py::args&) { self.close(); })

@@ -1,5 +1,6 @@
 #include "update_type.hpp"
 
+#include "furlong/detail/apply_update.hpp"
 #include "value_type.hpp"
 
 namespace furlong::python {
@@ -23,7 +24,7 @@ py::object get_quote(Self self) {
 
 py::object get_trade(Self self) {
   if (self.update.kind == UpdateKind::kTradeSummary) return to_python(self.update.trade_summary.last_trade);
-  return self.update.kind == UpdateKind::kTrade ? to_python(self.update.trade) : py::none();
+  return detail::has_trade(self.update.kind) ? to_python(self.update.trade) : py::none();
 }
 
 py::object get_trade_details(Self self) {
@@ -60,7 +61,8 @@ void declare_update(py::module_& module) {
       module, "furlong._native.Update", "One update. The members of other kinds are None.",
       {Type::define_property<get_kind>("kind"), Type::define_property<get_flags>("flags"),
        Type::define_property<get_source_time_ns>("source_time_ns"), Type::define_property<get_quote>("quote"),
-       Type::define_property<get_trade>("trade", "A TRADE, or the last trade that a TRADE_SUMMARY restates."),
+       Type::define_property<get_trade>("trade",
+                                        "A TRADE, or the last trade that a TRADE_SUMMARY or LAST_TRADE restates."),
        Type::define_property<get_trade_details>("trade_details"),
        Type::define_property<get_invalid_fields>("invalid_fields", "The fields that an INVALIDATION makes unknown."),
        Type::define_property<get_user_payload>("user_payload", "The 24 bytes of a user-defined kind."),

@@ -25,6 +25,8 @@ std::int64_t get_max_age_ns(const SubscriberOptions& options) {
 }
 
 SubscriberOptions adapt_options(SubscriberOptions options, ClockFunction clock) {
+  if (options.start_after.epoch != Epoch{})
+    throw std::invalid_argument("start_after does not apply to a backtest; use begin_time_ns");
   options.stream = "backtest";
   options.replay_until_lapped = true;
   options.clock = clock;

@@ -65,7 +65,8 @@ SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
           .sleep_interval_ns = options->sleep_interval_ns,
           .prefixes = convert_texts(options->prefixes, "prefixes", options->prefix_count, "prefix_count"),
           .starts_empty = options->starts_empty,
-          .conflate = options->conflate};
+          .conflate = options->conflate,
+          .start_after = {std::bit_cast<Epoch>(options->start_after_epoch), options->start_after_sequence}};
 }
 
 // The pointer casts are sound because the layouts are equal and only the caller's code reads through them.

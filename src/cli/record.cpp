@@ -63,19 +63,20 @@ void run_record(RecordOptions& options) {
   resolve_segment_selection(options.segment);
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));  // A file size limit is then an error like a full disk.
-  Subscriber subscriber({.stream = options.segment.stream,
-                         .symbols = options.symbols,
-                         .directory = options.segment.directory,
-                         .name = "furlong record",
-                         .replay_until_lapped = true,
-                         .wait_strategy = WaitStrategy::kSleep});
   const ServiceNotifier notifier;
   options.recording.report_liveness = [&notifier, next_report_ns = std::int64_t{0}]() mutable {
     if (get_time_ns() < next_report_ns) return;
     notifier.send_state("WATCHDOG=1");
     next_report_ns = get_time_ns() + kWatchdogIntervalNs;
   };
-  Recorder recorder(subscriber, options.recording);
+  Recorder recorder({.stream = options.segment.stream,
+                     .symbols = options.symbols,
+                     .directory = options.segment.directory,
+                     .name = "furlong record",
+                     .replay_until_lapped = true,
+                     .wait_strategy = WaitStrategy::kSleep},
+                    options.recording);
+  Subscriber& subscriber = recorder.get_subscriber();
   notifier.send_state("READY=1");
   try {
     record_until_stopped(subscriber, recorder, options, is_stop_requested);
@@ -96,12 +97,12 @@ void run_record(RecordOptions& options) {
 void supervise_recorder(RecordOptions& options) {
   resolve_segment_selection(options.segment);  // Once, so that every restart records the same stream.
   const RecordingOptions& recording = options.recording;
-  const bool is_rotated = recording.rotate_size_bytes != 0 || recording.rotate_interval_ns != 0;
   ServiceDefinition service{
       "record",
       {"record", "--stream=" + options.segment.stream, "--directory=" + options.segment.directory,
        fmt::format("--rotate-size={}", recording.rotate_size_bytes),
-       fmt::format("--rotate-interval={}ns", is_rotated ? recording.rotate_interval_ns : kSupervisedRotateIntervalNs),
+       fmt::format("--rotate-interval={}ns",
+                   recording.is_rotated() ? recording.rotate_interval_ns : kSupervisedRotateIntervalNs),
        "--", recording.path}};
   service.arguments.insert(service.arguments.end(), options.symbols.begin(), options.symbols.end());
   supervise_service(std::move(service));

@@ -20,8 +20,9 @@ bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int
 std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& view, std::int64_t stale_duration_ns,
                                                            std::int64_t now_ns) noexcept {
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
-  const bool accepts_lower_epoch =
-      stale_duration_ns >= kLowerEpochDelayNs && is_segment_fresh(view, batch_.max_age_ns, now_ns);
+  // A backtest has the recorded epochs, in the order of their recordings.
+  const bool accepts_lower_epoch = !segment_.is_real_time() || (stale_duration_ns >= kLowerEpochDelayNs &&
+                                                                is_segment_fresh(view, batch_.max_age_ns, now_ns));
   // It has also forgotten its feed position, so it can follow a publisher whose feed is late.
   const bool is_behind = (has_new_segment_ || segment_.can_reset_repeat()) && segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {

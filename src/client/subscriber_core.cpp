@@ -38,6 +38,8 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   validate_duration("max_lag_ns", options.max_lag_ns);
   validate_duration("sleep_interval_ns", options.sleep_interval_ns);
   if (options.clock == nullptr) throw std::invalid_argument("clock must not be null");
+  if (options.conflate && options.start_after.epoch != Epoch{})
+    throw std::invalid_argument("start_after needs conflate=false, because a conflating subscriber gets only states");
   options_.symbols = {};
   batch_.clock = options.clock;
   batch_.is_conflating = options.conflate;
@@ -73,6 +75,7 @@ void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
 }
 
 [[gnu::noinline]] void SubscriberCore::check_segment(std::int64_t now_ns) noexcept {
+  if (history_.is_reading()) return;  // It needs this segment and its bindings.
   if (const std::optional<SegmentView>& view = segment_.get_view()) {
     if (segment_.refresh_max_age()) apply_max_age(view->get_geometry());
     if (!gap_cause_ && view->is_slot_blocked(reader_.get_state().ring_position, segment_.get_checked_cursor()))
@@ -359,28 +362,47 @@ PollStep SubscriberCore::finish_batch() noexcept {
 }
 
 PollStep SubscriberCore::recover() noexcept {
+  if (history_.is_reading()) return read_history();
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   const std::int64_t stale_duration_ns = batch_.status != Status::kLive ? now_ns_ - status_.get_stale_since_ns() : 0;
-  const std::optional<StreamState> state = recovery_.take_snapshot(*view, stale_duration_ns, start_ns);
+  const std::optional<StreamState> state =
+      history_.is_ahead_of(*view) ? std::nullopt : recovery_.take_snapshot(*view, stale_duration_ns, start_ns);
   publish_instruments();
   now_ns_ = batch_.clock();
   lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());
   if (!state) return PollStep::kDone;
 
   recovery_.resume_reading(*view, *state, gap_cause_.value_or(GapCause::kHostRecovery));
-  gap_cause_.reset();
   ++recovery_count_;
-  publish_position();
-  schedule_snapshot_event();
   if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
+  if (history_.start_reading(*view, *state)) {
+    publish_position();
+    return read_history();
+  }
+  finish_recovery();
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
   if (batch_.gap.cause != GapCause::kSymbolChange || batch_.gap.first_sequence != batch_.gap.last_sequence)
     changes_.get_queue().merge_queued_into_snapshot();
   metrics_.record_skipped_updates(previous, *state, table_.is_filtered(), now_ns_);
   return PollStep::kGap;
+}
+
+void SubscriberCore::finish_recovery() noexcept {
+  gap_cause_.reset();
+  publish_position();
+  schedule_snapshot_event();
+}
+
+// Until it ends, gap_cause_ keeps the snapshot's state from being fresh, and reader_ from advancing.
+PollStep SubscriberCore::read_history() noexcept {
+  const PollStep step = history_.read_next(batch_);
+  if (step == PollStep::kGap) metrics_.record_gap(now_ns_);
+  if (step != PollStep::kDone) stage_ = Stage::kRecover;
+  if (!history_.is_reading()) finish_recovery();
+  return step;
 }
 
 PollStep SubscriberCore::report_incomplete_state() noexcept {
@@ -476,7 +498,7 @@ bool SubscriberCore::update_pending_work(detail::PendingWork& work, std::size_t 
 }
 
 bool SubscriberCore::has_undelivered_events() const noexcept {
-  if (stage_ != Stage::kBegin) return true;
+  if (stage_ != Stage::kBegin || history_.is_reading()) return true;
   return !gap_cause_ && (changes_.get_pending_count() != 0 ||
                          (subscription_.has_additions() && recovery_.is_addition_due(batch_.clock())));
 }

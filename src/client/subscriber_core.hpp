@@ -9,6 +9,7 @@
 #include "client/change_delivery.hpp"
 #include "client/delivery_metrics.hpp"
 #include "client/expiry_monitor.hpp"
+#include "client/history_reader.hpp"
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
 #include "client/segment_attachment.hpp"
@@ -94,6 +95,8 @@ class SubscriberCore {
   [[nodiscard]] detail::PollStep report_stale_before_symbol_change() noexcept;
   [[nodiscard]] detail::PollStep change_symbol() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
+  void finish_recovery() noexcept;
+  [[nodiscard]] detail::PollStep read_history() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;
   void schedule_snapshot_event() noexcept;
   [[nodiscard]] bool prepare_change() noexcept;
@@ -118,6 +121,7 @@ class SubscriberCore {
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   SnapshotRecovery recovery_{batch_, segment_, table_, subscription_, reader_};
+  HistoryReader history_{options_.start_after, table_};
   ChangeDelivery changes_{batch_, table_};
   StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};

@@ -25,12 +25,6 @@ inline constexpr UpdateKind kPositionMarker{244};
   return kind == kLiveMarker || kind == kStaleMarker;
 }
 
-struct ReaderPosition {
-  Epoch epoch;
-  std::uint64_t sequence = 0;  // Of the last update.
-  friend bool operator==(const ReaderPosition&, const ReaderPosition&) = default;
-};
-
 // `stale_cause` is that of the stale period that a live marker ends, or that a stale marker continues.
 [[nodiscard]] inline Update make_freshness_marker(bool is_live, std::string_view stale_cause = {}) noexcept {
   Update marker{.kind = is_live ? kLiveMarker : kStaleMarker};

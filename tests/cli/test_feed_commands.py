@@ -248,6 +248,7 @@ def test_rotated_recording_converts_whole_by_range_and_from_a_pipe(cluster):
 
 
 def test_supervised_recorder_continues_after_a_crash_and_a_freeze(cluster):
+    cluster.edit_config("ring_slots = 65536", "ring_slots = 524288")  # It outlasts the freeze.
     start_sole_publisher(cluster, 'source = "generator"\ninstrument_count = 20\nrate = 20000')
     path = cluster.directory / "day"
     arguments = ["record", path, "SYM1", "--config", cluster.config_path, "--host", "alpha", "--supervise"]
@@ -263,4 +264,4 @@ def test_supervised_recorder_continues_after_a_crash_and_a_freeze(cluster):
     expected = compute_file_state(cluster, max(cluster.directory.glob("day.*")))
     assert list(expected) == ["SYM1"]
     assert compute_file_state(cluster, f"{path}.*") == expected
-    assert (cluster.directory / "state.csv").read_text().count("feed_gap") >= 2
+    assert "feed_gap" not in (cluster.directory / "state.csv").read_text()

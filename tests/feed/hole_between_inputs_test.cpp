@@ -59,6 +59,11 @@ TEST_P(HoleBetweenRanges, IsRefusedAsCsv) {
   expect_refusal({export_csv(open_range(rows_, 0, 10)), export_csv(open_range(rows_, 60, 100))});
 }
 
+TEST_P(HoleBetweenRanges, IsRefusedInConcatenatedCsvFiles) {
+  const std::string text = export_csv(open_range(rows_, 0, 10)) + export_csv(open_range(rows_, 60, 100));
+  EXPECT_THAT([&] { decode_bytes(text); }, throws_error("cannot be merged or appended"));
+}
+
 TEST_P(HoleBetweenRanges, HasNoValidFieldInTheCsvOfTheirFeedFiles) {
   const std::string text = export_csv(open_contents({encode_trace(*open_range(rows_, 0, 10), write_binary_feed),
                                                      encode_trace(*open_range(rows_, 60, 100), write_binary_feed)}));

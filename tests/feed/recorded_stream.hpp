@@ -46,14 +46,18 @@ class RecordedStream {
 
   explicit RecordedStream(std::uint64_t seed, const std::vector<std::string>& symbols = {},
                           std::uint64_t rotate_size_bytes = 0)
-      : subscriber_({.stream = "test",
-                     .symbols = symbols,
-                     .directory = directory_.get_path(),
-                     .replay_until_lapped = true,
-                     .clock = read_clock}),
-        recorder_(subscriber_,
-                  {.path = get_path(), .rotate_size_bytes = rotate_size_bytes, .read_wall_clock = read_wall_clock}) {
+      : rotate_size_bytes_(rotate_size_bytes) {
+    start_recorder(symbols);
     start_session(seed);
+  }
+
+  // It replaces any earlier recorder.
+  void start_recorder(const std::vector<std::string>& symbols) {
+    recorder_.reset();
+    recorder_ = std::make_unique<Recorder>(
+        make_subscriber_options(symbols),
+        RecordingOptions{
+            .path = get_path(), .rotate_size_bytes = rotate_size_bytes_, .read_wall_clock = read_wall_clock});
   }
 
   // A new epoch with no instruments. Each session has its own number of them.
@@ -118,30 +122,49 @@ class RecordedStream {
   // It is 100 ppm faster than the subscriber's clock.
   static std::int64_t read_wall_clock() noexcept { return get_clock_ns() + get_clock_ns() / 10'000; }
 
-  void poll_recorder() { recorder_.poll(); }
+  // As a failover does.
+  void continue_in_next_epoch() {
+    const StreamState& state = writer_.get_state();
+    writer_.continue_in_epoch({state.epoch.counter + 1, 1}, {{state.epoch, state.next_sequence}}, state.clock_bound,
+                              get_clock_ns());
+    writer_.commit();
+  }
+
+  [[nodiscard]] SubscriberOptions make_subscriber_options(const std::vector<std::string>& symbols) const {
+    return {.stream = "test",
+            .symbols = symbols,
+            .directory = directory_.get_path(),
+            .replay_until_lapped = true,
+            .clock = read_clock};
+  }
+
+  void poll_recorder() { recorder_->poll(); }
 
   // Polls until the recorder has seen everything, and returns the file.
   std::string record_all() {
     const StreamState& state = writer_.get_state();
     for (int count = 0; count < 100'000; ++count) {
       get_clock_ns() += kMicrosecondNs;
-      recorder_.poll();
-      if (subscriber_.get_epoch() == state.epoch && subscriber_.get_sequence() + 1 == state.next_sequence) break;
+      recorder_->poll();
+      const Subscriber& subscriber = get_subscriber();
+      if (get_totals().snapshot_count != 0 && subscriber.get_epoch() == state.epoch &&
+          subscriber.get_sequence() + 1 == state.next_sequence)
+        break;
     }
-    recorder_.flush();
+    recorder_->flush();
     return read_file(get_path());
   }
 
   std::string finish_recording() {
     record_all();
-    recorder_.finish();
+    recorder_->finish();
     return read_file(get_path());
   }
 
   [[nodiscard]] std::string get_path() const { return directory_.get_path("recording"); }
-  [[nodiscard]] MarketState get_reader_state() const { return get_market_state(subscriber_); }
-  [[nodiscard]] const Subscriber& get_subscriber() const { return subscriber_; }
-  [[nodiscard]] const Recorder::Totals& get_totals() const { return recorder_.get_totals(); }
+  [[nodiscard]] MarketState get_reader_state() const { return get_market_state(get_subscriber()); }
+  [[nodiscard]] const Subscriber& get_subscriber() const { return recorder_->get_subscriber(); }
+  [[nodiscard]] const Recorder::Totals& get_totals() const { return recorder_->get_totals(); }
 
  private:
   TemporaryDirectory directory_;
@@ -153,8 +176,8 @@ class RecordedStream {
                                                     .user_kind_count = kMaxUserKindCount});
   SegmentWriter writer_{file_.get_bytes()};
   std::unique_ptr<Trace> trace_;
-  Subscriber subscriber_;
-  Recorder recorder_;
+  std::uint64_t rotate_size_bytes_;
+  std::unique_ptr<Recorder> recorder_;
 };
 
 }  // namespace furlong

@@ -53,6 +53,74 @@ TEST_F(RecordingRestart, ReplaysAndContinuesAfterEveryTruncationOfTheLastPart) {
   }
 }
 
+class ResumedRecording : public testing::Test {
+ protected:
+  ResumedRecording() {
+    stream_.record_all();
+    stream_.publish_updates(100);
+    stream_.finish_recording();
+    stream_.publish_updates(100);
+  }
+
+  // Returns the number of gaps in all parts, whose final state must be the reader's, as that of the last part is.
+  std::ptrdiff_t record_next_run(const std::vector<std::string>& symbols = {}) {
+    stream_.start_recorder(symbols);
+    stream_.finish_recording();
+    const TraceBlock block = decode_paths({stream_.get_path() + ".*"});
+    for (const TraceBlock& input : {block, decode_paths({find_parts(stream_.get_path()).rbegin()->second})}) {
+      MarketTable table;
+      for (const Update& update : input.updates) table.apply_entry(update);
+      MarketState states;
+      for (std::uint32_t id = 0; id < table.get_instrument_count(); ++id)
+        states[std::string(table.get_state(id).symbol.get_text())] = table.get_state(id);
+      EXPECT_EQ(describe_valid_fields(states), describe_valid_fields(stream_.get_reader_state()));
+    }
+    return std::ranges::count(block.updates, UpdateKind::kFeedGap, &Update::kind);
+  }
+
+  RecordedStream stream_{1, {}, 1'000'000};
+  std::string first_part_ = format_part_path(stream_.get_path(), 1);
+};
+
+TEST_F(ResumedRecording, HasAStalePeriodAndNoGap) {
+  EXPECT_EQ(record_next_run(), 0);
+  int stale_period_count = 0;
+  read_all(*flatten_snapshots(open_files(find_input_files(std::array{stream_.get_path() + ".*"}), {}),
+                              [&] { ++stale_period_count; }));
+  EXPECT_GE(stale_period_count, 1);
+}
+
+TEST_F(ResumedRecording, ContinuesAfterTheLastWholeBlockOfAKilledRecorder) {
+  const std::string part = read_file(first_part_);
+  for (std::size_t size = 400; size < part.size(); size += 37) {
+    std::ofstream(first_part_) << part.substr(0, size);
+    std::filesystem::remove(format_part_path(stream_.get_path(), 2));
+    ASSERT_EQ(record_next_run(), 0) << size;
+  }
+}
+
+TEST_F(ResumedRecording, HasAGapIfTheEarlierPartLosesItsEndAfterwards) {
+  EXPECT_EQ(record_next_run(), 0);
+  std::filesystem::resize_file(first_part_, std::filesystem::file_size(first_part_) - 1);
+  EXPECT_EQ(record_next_run(), 1);
+}
+
+TEST_F(ResumedRecording, HasAGapAfterALapANewSessionOrWithOtherSymbols) {
+  stream_.publish_updates(2 * RecordedStream::kRingSlots);
+  EXPECT_EQ(record_next_run(), 1);
+  stream_.start_session(2);
+  stream_.publish_updates(100);
+  EXPECT_EQ(record_next_run(), 2);
+  EXPECT_EQ(record_next_run({"SYM1"}), 3);
+  stream_.publish_updates(100);
+  EXPECT_EQ(record_next_run(), 4);
+}
+
+TEST_F(ResumedRecording, InvalidSubscriptionChangesNoFile) {
+  EXPECT_THROW(stream_.start_recorder({std::string(30, 'A')}), std::invalid_argument);
+  EXPECT_EQ(find_parts(stream_.get_path()).size(), 1U);
+}
+
 TEST(LongRecording, ReplaysWithTheStreamsMaxInstrumentsAfterSessionsOfNewSymbols) {
   RecordedStream stream(1, {}, 500);
   for (const int first_index : {0, 50, 100, 75, 150, 25}) {

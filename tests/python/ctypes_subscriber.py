@@ -11,7 +11,8 @@ class Options(Structure):
     _fields_ = [("stream", c_char_p), ("symbols", POINTER(c_char_p)), ("symbol_count", c_size_t),
                 ("directory", c_char_p), ("name", c_char_p), ("max_age_ns", c_int64), ("max_lag_ns", c_int64),
                 ("replay_until_lapped", c_bool), ("wait_strategy", c_int), ("sleep_interval_ns", c_int64),
-                ("prefixes", c_void_p), ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool)]
+                ("prefixes", c_void_p), ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool),
+                ("start_after_epoch", c_uint64 * 2), ("start_after_sequence", c_uint64)]
 
 
 class Delivery(Structure):
@@ -36,14 +37,14 @@ class Handler(Structure):
 
 
 class CSubscriber:
-    def __init__(self, library_path, poll_name, symbols, directory, max_age_ns, conflate):
+    def __init__(self, library_path, poll_name, symbols, directory, max_age_ns, conflate, start_after=((0, 0), 0)):
         self.library = ctypes.CDLL(library_path)
         self.library.furlong_subscriber_open.restype = c_void_p
         self.library.furlong_subscriber_get_fresh_quote.restype = c_bool
         self.poll_function = getattr(self.library, f"furlong_subscriber_{poll_name}")
         symbol_array = (c_char_p * len(symbols))(*(symbol.encode() for symbol in symbols))
         options = Options(b"python", symbol_array, len(symbols), bytes(directory), max_age_ns=max_age_ns,
-                          conflate=conflate)
+                          conflate=conflate, start_after_epoch=start_after[0], start_after_sequence=start_after[1])
         self.handle = c_void_p(self.library.furlong_subscriber_open(ctypes.byref(options), None))
         assert self.handle
 

@@ -20,6 +20,7 @@ from ctypes_publisher import (
     make_trade_summary,
     make_user_update,
 )
+from ctypes_subscriber import CSubscriber
 
 import furlong
 
@@ -608,3 +609,24 @@ def test_wait_with_a_long_sleep_interval_returns_on_work(publisher, tmp_path):
     start_ns = furlong.get_time_ns()
     subscriber.wait(TIMEOUT_NS)
     assert furlong.get_time_ns() - start_ns < TIMEOUT_NS / 2
+
+
+def test_start_after_delivers_the_missed_updates_before_the_snapshot(publisher, subscriber, build_directory, tmp_path):
+    position = subscriber.get_epoch(), subscriber.get_sequence()
+    last_trade = make_trade(IBM_ID, 7, 30)
+    last_trade = last_trade[:4] + bytes([furlong.UpdateKind.LAST_TRADE]) + last_trade[5:]
+    publisher.publish(make_trade(BAC_ID, 9, 300), last_trade)
+    with furlong.Subscriber("python", ["BAC", "IBM"], directory=tmp_path, start_after=position) as restarted:
+        batch = restarted.read_batch(TIMEOUT_NS)
+        rows = batch.updates[["sequence", "kind", "price", "size"]].tolist()
+        assert rows == [(position[1] + 1, furlong.UpdateKind.TRADE, 9, 300),
+                        (position[1] + 2, furlong.UpdateKind.LAST_TRADE, 7, 30)]
+        assert (batch.updates["fresh_until_ns"] < 0).all()
+        assert batch.event.sequence == position[1] + 2
+    events = []
+    c_subscriber = CSubscriber(build_directory / "src/c_api/libfurlong_c.so", "poll_pending", ["IBM"], tmp_path, 0,
+                               False, position)
+    c_subscriber.poll(events.append, lambda _: events.append("snapshot"), lambda _: None,
+                      lambda delivery: events.append(delivery.sequence))
+    c_subscriber.close()
+    assert events == [position[1] + 2, "snapshot"]

@@ -14,7 +14,7 @@
 // the handler. Not part of the public API.
 namespace furlong::detail {
 
-enum class PollStep : std::uint8_t { kDone, kUpdates, kChange, kGap, kSnapshot, kStatus };
+enum class PollStep : std::uint8_t { kDone, kUpdates, kChange, kGap, kSnapshot, kStatus, kPastUpdate };
 
 // What remains of a call of poll_pending.
 struct PendingWork {
@@ -107,6 +107,8 @@ struct PollBatch {
   Snapshot snapshot;
   Change change;
   InstrumentState changed_state;
+  Update past_update;  // One from before the first snapshot.
+  Delivery past_delivery;
   std::array<PendingUpdate, kCapacity> updates{};
 
   // Precedes every use of delivered_count, `sequence` and fresh_until_ns.

@@ -18,7 +18,10 @@ struct BlockFileHeader {
   std::uint32_t version = kBlockFormatVersion;
   std::uint32_t part_number = 0;   // From 1 in a rotated recording; otherwise 0.
   std::int64_t start_time_ns = 0;  // Entry time 0 on the file's clock. Equal in the parts of one recorder run.
-  std::array<std::uint32_t, 9> reserved{};
+  // In the first part of a recorder run that continues the previous part: the checksum of that part's last block
+  // header.
+  std::uint32_t previous_block_checksum = 0;
+  std::array<std::uint32_t, 8> reserved{};
   std::uint32_t checksum = 0;
 };
 static_assert(sizeof(BlockFileHeader) == 64);

@@ -122,6 +122,7 @@ bool BlockFileTrace::decode_next() {
     decode_entries(*header, *payload);
   }
   stream_.read_bytes(size);
+  last_block_checksum_ = header->checksum;
   is_finished_ = header->type == BlockType::kEnd;
   if (is_finished_ && !unwritten_error_.empty()) stream_.get_file().throw_error(unwritten_error_);
   if (is_finished_ && validator_.is_inside_snapshot()) stream_.throw_error("the last snapshot has no end marker");
@@ -181,6 +182,7 @@ bool BlockFileTrace::resume_after(const InvalidBlock& block) {
   const std::int64_t time_ns = std::max<std::int64_t>(0, validator_.get_time_ns() - first_time_ns_);
   const bool is_inside_snapshot = validator_.is_inside_snapshot();
   if (is_inside_snapshot) {  // Half a snapshot is no state that a reader had.
+    last_block_checksum_ = 0;
     for (const Update& entry : {make_feed_gap(0), make_snapshot_end_marker({}, GapCause::kHostRecovery)}) {
       static_cast<void>(validator_.accept_entry(validator_.get_time_ns(), entry));
       append_entry(time_ns, entry);

@@ -33,6 +33,13 @@ class BlockFileTrace final : public BufferedTrace {
 
   // True if this file is the part of a recording after `previous`, and that one was read up to its end block.
   [[nodiscard]] bool is_continuation_of(const BlockFileTrace& previous) const noexcept;
+  // True if a later run of the recorder began this file with the state at which reading `previous` has ended.
+  [[nodiscard]] bool is_resumption_of(const BlockFileTrace& previous) const noexcept {
+    return header_.previous_block_checksum != 0 && header_.previous_block_checksum == previous.last_block_checksum_ &&
+           header_.part_number == previous.header_.part_number + 1;
+  }
+  // That of the last block header that was read, which depends on its file, its offset and its entries.
+  [[nodiscard]] std::uint32_t get_last_block_checksum() const noexcept { return last_block_checksum_; }
   void omit_first_keyframe() noexcept { needs_keyframe_ = false; }
 
  private:
@@ -61,6 +68,7 @@ class BlockFileTrace final : public BufferedTrace {
   EntryValidator validator_;
   std::int64_t first_time_ns_ = 0;  // The entry time that is scheduled time 0.
   BlockType previous_type_{};
+  std::uint32_t last_block_checksum_ = 0;
   std::optional<InvalidBlock> invalid_block_;  // Skipped, and not yet reported.
   std::string unwritten_error_;  // Thrown at an end block, because a finished file has no unwritten sector.
   bool has_entries_ = false;

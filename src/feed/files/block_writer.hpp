@@ -15,10 +15,16 @@ class BlockWriter {
  public:
   BlockWriter(std::string_view magic, std::int64_t start_time_ns);
 
+  // Before the first file: it continues the part whose entries give `table`, and whose last block has that checksum.
+  void resume_from(const MarketTable& table, std::uint32_t previous_block_checksum);
   // Every file but the first opens with a keyframe. `output` must stay valid until finish_file returns.
   void begin_file(OutputFile& output, std::uint32_t part_number = 0);
   // Writes one block of 1 to kMaxBlockEntryCount entries, after a keyframe if one is due.
   void append_block(const TraceBuffer& entries);
+  // Makes the state at the end of the file quick to read, if a later run can continue it.
+  void write_last_keyframe() {
+    if (can_begin_file() && table_.get_position().epoch != Epoch{}) write_keyframe();
+  }
   void finish_file();
   // False while a keyframe would split a snapshot.
   [[nodiscard]] bool can_begin_file() const noexcept { return !table_.is_inside_snapshot(); }

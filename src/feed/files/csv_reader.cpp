@@ -57,7 +57,7 @@ class CsvTrace final : public BufferedTrace {
  public:
   CsvTrace(ByteStream stream, const FileOptions& options, CsvUse use)
       : options_(options),
-        is_first_row_of_merge_(use == CsvUse::kMerged),
+        checked_header_count_(use == CsvUse::kMerged ? std::nullopt : std::optional<std::size_t>(0)),
         size_scale_digits_(get_size_scale_digits(options.csv.size_scale)),
         table_(std::move(stream), options),
         symbols_(options.max_instruments) {
@@ -148,8 +148,9 @@ class CsvTrace final : public BufferedTrace {
     symbols_.prefetch_symbol(row.symbol);
     const bool is_marked_refresh = apply_flags(row.update);
     if (table_.has_column(kScheduledTime)) row.scheduled_time_ns = parse_scheduled_time();
-    if (std::exchange(is_first_row_of_merge_, false) && (row.scheduled_time_ns || opens_with_state(row.update)))
-      throw_merge_error();
+    const std::size_t header_count = table_.get_repeated_header_count();
+    const bool follows_other_file = std::exchange(checked_header_count_, header_count) != header_count;
+    if (follows_other_file && (row.scheduled_time_ns || opens_with_state(row.update))) throw_merge_error();
     row.is_opening = is_opening_;
     if (!is_opening_) return row;
     // A recording does not have the time of a symbol's change.
@@ -228,12 +229,13 @@ class CsvTrace final : public BufferedTrace {
   }
 
   [[noreturn]] void throw_merge_error() const {
-    table_.get_file().throw_error(
-        "this CSV cannot be merged, because it opens with a state or has scheduled_time_ns, as that of a recording, "
-        "a binary feed file or a range does, and cannot show whether updates are missing before it; name the "
-        "recordings or the original "
-        "inputs in one command instead, write ranges as binary feed files, or join the pieces of a split file with "
-        "cat");
+    table_.get_file().throw_error(fmt::format(
+        "this CSV cannot be merged or appended to another: line {} restates a value or has scheduled_time_ns, as in "
+        "the "
+        "CSV of a recording, a binary feed file or a range, which cannot show whether updates are missing before it; "
+        "name the recordings or the original inputs in one command instead, write ranges as binary feed files, or join "
+        "the pieces of a split file under one header",
+        table_.get_line_number()));
   }
 
   void check_order(const Row& row) {
@@ -460,7 +462,7 @@ class CsvTrace final : public BufferedTrace {
   }
 
   FileOptions options_;
-  bool is_first_row_of_merge_;
+  std::optional<std::size_t> checked_header_count_;  // At the last row. Empty before the first row of a merged file.
   int size_scale_digits_;
   CsvTable table_;
   SymbolIndex symbols_;

@@ -80,6 +80,7 @@ bool CsvTable::read_row() {
                         fmt::format("the row has {} fields, but the header has {}", count, header_.size()));
     }
     if (!is_header()) return true;
+    ++repeated_header_count_;
   }
   return false;
 }

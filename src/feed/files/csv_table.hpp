@@ -30,6 +30,8 @@ class CsvTable {
 
   // Returns false at the end of the file. Skips a repetition of the header, as in concatenated files.
   bool read_row();
+  // How many such repetitions precede the current row.
+  [[nodiscard]] std::size_t get_repeated_header_count() const noexcept { return repeated_header_count_; }
 
   [[nodiscard]] bool has_column(CsvColumn column) const noexcept { return get_index(column).has_value(); }
   // A missing column is empty, unless the header has an unknown name, which may be its misspelling. A field that the
@@ -77,6 +79,7 @@ class CsvTable {
   std::string_view time_column_name_;
   std::optional<int> time_scale_digits_;
   std::string unknown_column_;
+  std::size_t repeated_header_count_ = 0;
 };
 
 // `text` as a literal of bounded length, for a message.

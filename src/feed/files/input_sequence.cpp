@@ -77,6 +77,8 @@ class ConcatenatedTrace final : public BufferedTrace {
       return part->omit_first_keyframe();
     }
     append_entry(time_ns_, make_freshness_marker(false));
+    if (part != nullptr && previous_part != nullptr && part->is_resumption_of(*previous_part))
+      return part->omit_first_keyframe();
     if (!cursor_->has_entry()) return;
     // Freshness markers can precede the input's snapshot, but must not apply to the previous input's state.
     Update freshness = make_freshness_marker(true);

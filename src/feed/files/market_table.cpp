@@ -91,6 +91,27 @@ std::int64_t MarketTable::get_status_time_ns(std::uint32_t instrument_id) const 
   return std::max(status_times_ns_[instrument_id], states_[instrument_id].quote_time_ns);
 }
 
+bool MarketTable::has_same_valid_fields(const MarketTable& other) const {
+  const auto restate = [](const MarketTable& table, std::uint32_t id, std::vector<Update>& updates) {
+    updates.clear();
+    if (!table.is_defined(id)) return;
+    InstrumentState state = table.get_state(id);
+    if (!state.has_valid(kQuoteValid)) state.quote_time_ns = 0;
+    if (!state.has_valid(kTradeValid)) state.trade_time_ns = 0;
+    restate_instrument(
+        id, state, [&](const Update& update) { updates.push_back(update); }, table.user_values_);
+  };
+  std::vector<Update> own_updates;
+  std::vector<Update> other_updates;
+  for (std::uint32_t id = 0; id < std::max(get_instrument_count(), other.get_instrument_count()); ++id) {
+    restate(*this, id, own_updates);
+    restate(other, id, other_updates);
+    if (!std::ranges::equal(std::as_bytes(std::span(own_updates)), std::as_bytes(std::span(other_updates))))
+      return false;
+  }
+  return has_feed_gap() == other.has_feed_gap();
+}
+
 void MarketTable::set_state(std::uint32_t instrument_id, const InstrumentState& state) {
   add_id(instrument_id);
   states_[instrument_id] = state;

@@ -72,6 +72,13 @@ class MarketTable {
   [[nodiscard]] bool is_defined(std::uint32_t instrument_id) const noexcept {
     return instrument_id < states_.size() && states_[instrument_id].is_defined != 0;
   }
+  // Only of a symbol that an entry has defined.
+  [[nodiscard]] std::optional<std::uint32_t> find_id(const Symbol& symbol) const noexcept {
+    const std::uint32_t instrument_id = directory_.find_id(symbol);
+    return instrument_id != SymbolDirectory::kNoId ? std::optional(instrument_id) : std::nullopt;
+  }
+  // Whether each id has the same valid values in both tables, and either both have had a feed gap or neither has.
+  [[nodiscard]] bool has_same_valid_fields(const MarketTable& other) const;
   [[nodiscard]] std::uint32_t get_instrument_count() const noexcept {
     return static_cast<std::uint32_t>(states_.size());
   }

@@ -9,11 +9,26 @@
 
 namespace furlong {
 
-Recorder::Recorder(Subscriber& subscriber, const RecordingOptions& options)
-    : subscriber_(subscriber),
-      options_(options),
-      start_time_ns_(subscriber.get_time_ns()),
-      output_(options, options.read_wall_clock()) {
+namespace {
+
+SubscriberOptions set_start(SubscriberOptions options, const std::optional<PartEnd>& previous_end) {
+  options.start_after = previous_end ? previous_end->table.get_position() : ReaderPosition{};
+  return options;
+}
+
+}  // namespace
+
+Recorder::Recorder(SubscriberOptions subscriber_options, const RecordingOptions& options, FileDescriptor lock)
+    : options_(options),
+      resumed_(find_previous_end(options)),
+      subscriber_(set_start(std::move(subscriber_options), resumed_)),
+      start_time_ns_(subscriber_.get_time_ns()),
+      output_(options, options.read_wall_clock(), std::move(lock), resumed_) {
+  if (resumed_) {
+    position_ = resumed_->table.get_position();
+    id_count_ = resumed_->table.get_instrument_count();
+    append_entry(0, make_freshness_marker(false));  // It tells `furlong events` when this run started.
+  }
   const BlockedSignals blocked_signals;
   writing_ = std::async(std::launch::async, [this] { write_blocks(); });
 }
@@ -71,6 +86,8 @@ void Recorder::flush() {
 }
 
 void Recorder::finish() {
+  // The next run continues there, however long ago the last subscribed update was.
+  if (totals_.snapshot_count != 0) record_position({subscriber_.get_epoch(), subscriber_.get_sequence()});
   if (totals_.snapshot_count != 0)
     append_entry(poll_time_ns_, make_freshness_marker(is_live_, is_live_ ? "" : get_stale_cause()));
   flush();
@@ -93,18 +110,31 @@ void Recorder::submit_block() {
   next_flush_ns_ = poll_time_ns_ + kFlushIntervalNs;
 }
 
+// The reader is at `position`, which differs from the last entry's after unsubscribed updates or a change of epoch.
+inline void Recorder::record_position(const ReaderPosition& position) {
+  if (std::exchange(position_, position) != position)
+    append_entry(poll_time_ns_, make_position_marker(kPositionMarker, position));
+}
+
 void Recorder::on_update(const Update& update, const Delivery& delivery) {
   adopt_deadline(subscriber_.get_fresh_until_ns());  // `delivery` has no deadline for an invalid instrument.
-  if (const ReaderPosition previous{delivery.epoch, delivery.sequence - 1}; previous != position_) {
-    append_entry(poll_time_ns_, make_position_marker(kPositionMarker, previous));
-  }
-  position_ = {delivery.epoch, delivery.sequence};
+  record_position({delivery.epoch, delivery.sequence - 1});
+  ++position_.sequence;
   append_entry(poll_time_ns_, update);
   block_.updates.back().instrument_id = get_recorded_id(delivery.instrument);
+  if (resumed_) [[unlikely]]
+    resumed_->table.apply_entry(block_.updates.back());
+}
+
+std::uint32_t Recorder::choose_id(InstrumentHandle instrument) {
+  const std::optional<Symbol> symbol = resumed_ ? Symbol::parse(subscriber_.get_symbol(instrument)) : std::nullopt;
+  const std::optional<std::uint32_t> resumed_id = symbol ? resumed_->table.find_id(*symbol) : std::nullopt;
+  return resumed_id ? *resumed_id : id_count_++;
 }
 
 std::uint32_t& Recorder::get_recorded_id(InstrumentHandle instrument) {
-  while (recorded_ids_.size() < subscriber_.get_instrument_count()) recorded_ids_.push_back(id_count_++);
+  while (recorded_ids_.size() < subscriber_.get_instrument_count())
+    recorded_ids_.push_back(choose_id({static_cast<std::uint32_t>(recorded_ids_.size())}));
   return recorded_ids_[instrument.index];
 }
 
@@ -132,14 +162,17 @@ bool Recorder::record_symbol_change(const Snapshot& snapshot) {
 void Recorder::on_gap(const Gap& gap) {
   if (gap.is_part_of_snapshot()) return;
   ++totals_.gap_count;
+  record_position({gap.epoch, gap.first_sequence - 1});
   if (gap.cause != GapCause::kFeedGap) {
     gap_cause_ = gap.cause;
-    is_gap_one_definition_ = gap.cause == GapCause::kSymbolChange && gap.first_sequence == gap.last_sequence;
+    is_gap_one_definition_ =
+        gap.cause == GapCause::kSymbolChange && gap.first_sequence == gap.last_sequence && !resumed_;
   } else {
     read_clock();
     ++position_.sequence;
     const std::uint64_t missing_count = gap.feed_gap.next_sequence - gap.feed_gap.first_missing_sequence;
     append_entry(poll_time_ns_, make_feed_gap(0, std::clamp<std::uint64_t>(missing_count, 1, kMaxRecordedGapSize)));
+    if (resumed_) resumed_->table.apply_entry(block_.updates.back());
   }
 }
 
@@ -149,16 +182,28 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
     gap_cause_.reset();
     return;
   }
-  if (totals_.snapshot_count++ == 0) {
+  const bool is_first = totals_.snapshot_count++ == 0;
+  if (!is_first && !gap_cause_ && snapshot.changed_instruments.empty()) return;
+  if (resumed_) {
+    const bool is_continued = !gap_cause_ && resumed_->table.has_same_valid_fields(copy_table(snapshot));
+    resumed_.reset();
+    if (is_continued) return record_position({snapshot.epoch, snapshot.sequence});
+    gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);  // Without a gap, the earlier run had other symbols.
+    recorded_ids_.clear();
+    id_count_ = 0;
+  } else if (is_first) {
     append_entry(poll_time_ns_, make_freshness_marker(false));
-  } else if (!gap_cause_ && snapshot.changed_instruments.empty()) {
-    return;
   }
   position_ = {snapshot.epoch, snapshot.sequence};
+  copy_table(snapshot).emit_snapshot([this](const Update& entry) { append_entry(poll_time_ns_, entry); },
+                                     std::exchange(gap_cause_, std::nullopt));
+}
+
+MarketTable Recorder::copy_table(const Snapshot& snapshot) {
   MarketTable table;
   table.reserve_instruments(subscriber_.get_instrument_count());
   if (snapshot.follows_feed_gap) table.apply_entry(make_feed_gap(0));
-  table.set_positions(position_, snapshot.feed_position);
+  table.set_positions({snapshot.epoch, snapshot.sequence}, snapshot.feed_position);
   for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
     const InstrumentState state = subscriber_.get_last_state({index});
     const std::uint32_t instrument_id = get_recorded_id({index});
@@ -168,8 +213,7 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
                            subscriber_.get_last_user_value({index}, kind_index).value_or(UserValue{}));
     });
   }
-  table.emit_snapshot([this](const Update& entry) { append_entry(poll_time_ns_, entry); },
-                      std::exchange(gap_cause_, std::nullopt));
+  return table;
 }
 
 void Recorder::on_status(Status status) {

@@ -23,8 +23,9 @@ class Recorder {
     std::uint64_t snapshot_count = 0;
   };
 
-  // `subscriber` has not been polled yet.
-  Recorder(Subscriber& subscriber, const RecordingOptions& options);
+  // A recording in parts continues after its last update, which replaces subscriber_options.start_after.
+  Recorder(SubscriberOptions subscriber_options, const RecordingOptions& options)
+      : Recorder(std::move(subscriber_options), options, lock_parts(options.path)) {}
   Recorder(const Recorder&) = delete;
   Recorder& operator=(const Recorder&) = delete;
   ~Recorder() { queue_.close(); }
@@ -35,6 +36,8 @@ class Recorder {
   void flush();
   // Returns when everything is on disk. No call may follow.
   void finish();
+  // For waiting and for queries. Only the recorder may poll it.
+  [[nodiscard]] Subscriber& get_subscriber() noexcept { return subscriber_; }
   [[nodiscard]] const Totals& get_totals() const noexcept { return totals_; }
   // What the recording says about the time of the last poll.
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
@@ -49,8 +52,13 @@ class Recorder {
   static constexpr std::int64_t kSlewIntervalNs = 10 * kMillisecondNs;
   static constexpr std::int64_t kMaxSlewStepNs = 10 * kMicrosecondNs;
 
+  Recorder(SubscriberOptions subscriber_options, const RecordingOptions& options, FileDescriptor lock);
+
+  [[nodiscard]] std::uint32_t choose_id(InstrumentHandle instrument);
   [[nodiscard]] std::uint32_t& get_recorded_id(InstrumentHandle instrument);
   [[nodiscard]] bool record_symbol_change(const Snapshot& snapshot);
+  [[nodiscard]] MarketTable copy_table(const Snapshot& snapshot);
+  void record_position(const ReaderPosition& position);
   void read_clock();
   void adopt_deadline(std::int64_t deadline_ns);
   void append_entry(std::int64_t time_ns, const Update& entry);
@@ -61,8 +69,10 @@ class Recorder {
   void submit_block();
   void write_blocks();
 
-  Subscriber& subscriber_;
   RecordingOptions options_;
+  // Until the first snapshot: the state that an earlier run's entries and this one's give.
+  std::optional<PartEnd> resumed_;
+  Subscriber subscriber_;
   // These are on the subscriber's clock.
   std::int64_t start_time_ns_;                    // Entry time 0.
   std::int64_t deadline_ns_ = kNeverFreshNs;      // Of the state that has been recorded.
@@ -77,14 +87,15 @@ class Recorder {
   bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.
   bool is_live_ = false;
   bool is_gap_one_definition_ = false;
-  // By handle, and equal to it until a symbol changes. Unlike the stream's ids, they are stable across epochs.
+  // By handle, and in a first run equal to it until a symbol changes. Unlike the stream's ids, they are stable across
+  // epochs.
   std::vector<std::uint32_t> recorded_ids_;
   std::optional<std::uint32_t> unused_id_;
   std::uint32_t id_count_ = 0;
   Totals totals_;
   TraceBlock block_;
   BlockQueue queue_{kMaxQueuedBlockCount};
-  RecordingOutput output_;
+  RecordingOutput output_;  // It changes no file unless subscriber_ could be created.
   std::future<void> writing_;
 };
 

@@ -5,20 +5,27 @@
 #include <stdexcept>
 #include <utility>
 
-#include "feed/files/recording_parts.hpp"
-
 namespace furlong {
 
-RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns)
+std::optional<PartEnd> find_previous_end(const RecordingOptions& options) {
+  if (!options.is_rotated() || options.should_overwrite) return std::nullopt;
+  auto parts = find_parts(options.path);
+  if (!parts.empty() && is_unwritten_part(parts.rbegin()->second)) parts.erase(std::prev(parts.end()));
+  return parts.empty() ? std::nullopt : read_part_end(parts.rbegin()->second);
+}
+
+RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,
+                                 const std::optional<PartEnd>& previous_end)
     : options_(std::move(options)),
-      lock_(lock_parts(options_.path)),
+      lock_(std::move(lock)),
       start_time_ns_(prepare_files(start_time_ns)),
       writer_(kRecordingMagic, start_time_ns_) {
-  if (!is_rotated() && !options_.should_overwrite && std::filesystem::exists(options_.path)) {
+  if (!options_.is_rotated() && !options_.should_overwrite && std::filesystem::exists(options_.path)) {
     throw std::runtime_error(options_.path +
                              ": the file exists; choose another path or pass --overwrite. Only a recording in parts "
                              "(--supervise, --rotate-size or --rotate-interval) continues after a restart");
   }
+  if (previous_end) writer_.resume_from(previous_end->table, previous_end->last_block_checksum);
   open_next_file();
 }
 
@@ -31,7 +38,7 @@ void RecordingOutput::remove_old_files() const {
                              ": --overwrite cannot verify that this file is a part of the recording, because it reads "
                              "only gzip and zstd; move or remove the file");
   }
-  if (!is_rotated()) {
+  if (!options_.is_rotated()) {
     static_cast<void>(check_existing_output(options_.path, true));  // A refusal must precede the first removal.
   } else if (read_part_number(options_.path) == 0U) {
     std::filesystem::remove(options_.path);
@@ -47,7 +54,7 @@ void RecordingOutput::remove_old_files() const {
 // the wall clock has stepped back, because parts that overlap cannot be read together.
 std::int64_t RecordingOutput::prepare_files(std::int64_t start_time_ns) {
   if (options_.should_overwrite) remove_old_files();
-  if (!is_rotated()) return start_time_ns;
+  if (!options_.is_rotated()) return start_time_ns;
   for (auto parts = find_parts(options_.path); !parts.empty(); parts.erase(std::prev(parts.end()))) {
     const auto& [part_number, path] = *parts.rbegin();
     const bool is_replaced = part_number != 0 && parts.count(part_number) == 1 &&
@@ -61,9 +68,9 @@ std::int64_t RecordingOutput::prepare_files(std::int64_t start_time_ns) {
 }
 
 void RecordingOutput::open_next_file() {
-  const std::string path = is_rotated() ? format_part_path(options_.path, ++part_number_) : options_.path;
+  const std::string path = options_.is_rotated() ? format_part_path(options_.path, ++part_number_) : options_.path;
   file_ = std::make_unique<OutputFile>(path, WriteMode::kInPlace,
-                                       is_rotated() ? is_unwritten_part(path) : options_.should_overwrite);
+                                       options_.is_rotated() ? is_unwritten_part(path) : options_.should_overwrite);
   writer_.begin_file(*file_, part_number_);
   file_->flush();
   initial_size_ = file_->get_size();
@@ -96,6 +103,7 @@ void RecordingOutput::close_file() {
 }
 
 void RecordingOutput::finish() {
+  if (options_.is_rotated() && file_->get_size() != initial_size_) writer_.write_last_keyframe();
   close_file();
   commit_.get();
 }

@@ -4,10 +4,12 @@
 #include <functional>
 #include <future>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "feed/files/block_writer.hpp"
 #include "feed/files/instrument_id_map.hpp"
+#include "feed/files/recording_parts.hpp"
 #include "feed/wall_clock.hpp"
 #include "os/mapping.hpp"
 
@@ -21,12 +23,21 @@ struct RecordingOptions {
   std::function<std::int64_t()> read_wall_clock = get_wall_time_ns;
   // Called by the polling thread for each block, and repeatedly while that thread waits for the disk.
   std::function<void()> report_liveness = [] {};
+
+  [[nodiscard]] bool is_rotated() const noexcept { return rotate_size_bytes != 0 || rotate_interval_ns != 0; }
 };
+
+// The end of an earlier run, if the next part can continue it. The caller holds lock_parts.
+[[nodiscard]] std::optional<PartEnd> find_previous_end(const RecordingOptions& options);
 
 // The files of one recording. Every failure throws std::runtime_error.
 class RecordingOutput {
  public:
-  RecordingOutput(RecordingOptions options, std::int64_t start_time_ns);
+  // With previous_end, the entries must continue that state.
+  RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,
+                  const std::optional<PartEnd>& previous_end);
+  RecordingOutput(const RecordingOptions& options, std::int64_t start_time_ns)
+      : RecordingOutput(options, start_time_ns, lock_parts(options.path), std::nullopt) {}
 
   // Entry time 0, in ns since the Unix epoch.
   [[nodiscard]] std::int64_t get_start_time_ns() const noexcept { return start_time_ns_; }
@@ -36,9 +47,6 @@ class RecordingOutput {
   void finish();
 
  private:
-  [[nodiscard]] bool is_rotated() const noexcept {
-    return options_.rotate_size_bytes != 0 || options_.rotate_interval_ns != 0;
-  }
   [[nodiscard]] bool is_rotation_due(std::int64_t time_ns) const noexcept;
   void remove_old_files() const;
   [[nodiscard]] std::int64_t prepare_files(std::int64_t start_time_ns);

@@ -93,6 +93,24 @@ std::optional<std::uint32_t> read_part_number(const std::string& path) try {
   return std::nullopt;
 }
 
+std::optional<PartEnd> read_part_end(const std::string& path) try {
+  BlockFileTrace file(ByteStream({path}), {});
+  if (!file.is_seekable()) return std::nullopt;  // Decoding all of it would outlast the ring.
+  const std::int64_t duration_ns = compute_scheduled_time_ns(file.find_end_time_ns(), file.get_start_time_ns());
+  // If the last keyframe is incomplete, the second time leads to the one before it.
+  for (const std::int64_t time_ns : {kMaxScheduledTimeNs, duration_ns}) {
+    BlockFileTrace trace(ByteStream({path}), {});
+    trace.skip_toward(time_ns);
+    PartEnd end;
+    visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& entry) { end.table.apply_entry(entry); });
+    end.last_block_checksum = trace.get_last_block_checksum();
+    if (end.last_block_checksum != 0 && end.table.get_position().epoch != Epoch{}) return end;
+  }
+  return std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
 std::optional<std::int64_t> find_part_end_time_ns(const std::string& path) try {
   return BlockFileTrace(ByteStream({path}), {}).find_end_time_ns();
 } catch (const std::runtime_error&) {

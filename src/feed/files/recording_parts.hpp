@@ -6,6 +6,7 @@
 #include <string>
 
 #include "feed/files/byte_stream.hpp"
+#include "feed/files/market_table.hpp"
 #include "os/mapping.hpp"
 
 // The files PATH.000001, PATH.000002 and so on of a rotated recording. Every failure throws std::runtime_error.
@@ -27,5 +28,13 @@ namespace furlong {
 [[nodiscard]] std::optional<std::uint32_t> read_part_number(const std::string& path);
 // The time of the part's last entry, in ns since the Unix epoch. Empty if the part is unreadable.
 [[nodiscard]] std::optional<std::int64_t> find_part_end_time_ns(const std::string& path);
+
+// What the next part needs to continue a part.
+struct PartEnd {
+  MarketTable table;
+  std::uint32_t last_block_checksum = 0;
+};
+// Empty if the part is unreadable or compressed, or has no position of a stream at its end.
+[[nodiscard]] std::optional<PartEnd> read_part_end(const std::string& path);
 
 }  // namespace furlong

@@ -1,0 +1,80 @@
+#include "client/history_reader.hpp"
+
+#include <utility>
+
+namespace furlong {
+
+using detail::PollStep;
+
+bool HistoryReader::is_ahead_of(const SegmentView& view) const noexcept {
+  if (stage_ != Stage::kWaiting) return false;
+  const std::optional<StreamState> head = view.read_head();
+  if (!head) return true;
+  return head->epoch == position_.epoch && head->next_sequence <= position_.sequence;
+}
+
+bool HistoryReader::start_reading(const SegmentView& view, const StreamState& state) noexcept {
+  if (stage_ != Stage::kWaiting) return false;
+  stage_ = Stage::kReading;
+  view_ = view;
+  end_ = state;
+  ring_position_ = end_.ring_position;
+  gap_cause_ = find_start();
+  return true;
+}
+
+// Sets ring_position_, or returns why the ring does not continue position_.
+std::optional<GapCause> HistoryReader::find_start() noexcept {
+  const Continuation& continuation = end_.epoch_start.continuations[0];
+  const bool is_continued =
+      position_.epoch == continuation.previous_epoch && position_.sequence < continuation.first_sequence;
+  if ((position_.epoch != end_.epoch && !is_continued) || position_.sequence >= end_.next_sequence)
+    return GapCause::kEpochChange;
+  if (position_.sequence + 1 == end_.next_sequence) return std::nullopt;
+  const std::optional<std::uint64_t> ring_position = view_.find_ring_position(end_, position_.sequence + 1);
+  if (!ring_position) {
+    const bool is_lapped = end_.ring_position - end_.install_ring_position > view_.get_geometry().ring_slots;
+    return is_lapped ? GapCause::kLapped : GapCause::kHostRecovery;
+  }
+  // The snapshot's bindings would give an id's earlier updates to its later symbol.
+  if (!view_.has_same_symbols_since(*ring_position)) return GapCause::kSymbolChange;
+  ring_position_ = *ring_position;
+  return std::nullopt;
+}
+
+PollStep HistoryReader::read_next(detail::PollBatch& batch) noexcept {
+  if (const auto cause = std::exchange(gap_cause_, std::nullopt)) return report_rest(*cause, batch);
+  for (Record record; ring_position_ != end_.ring_position;) {
+    // The updates of one poll have one epoch.
+    const bool starts_epoch = ring_position_ >= end_.epoch_ring_position && position_.epoch != end_.epoch;
+    if (starts_epoch) position_.epoch = end_.epoch;
+    if (starts_epoch || ++poll_record_count_ % kRecordsPerPoll == 0) return PollStep::kDone;
+    view_.prefetch_record(ring_position_ + 32);
+    if (!view_.read_record(ring_position_++, record)) return report_rest(GapCause::kLapped, batch);
+    const Update& update = record.update;
+    if (is_control(update.kind)) continue;
+    position_.sequence = record.sequence;
+    if (update.kind == UpdateKind::kFeedGap) {
+      batch.gap = {GapCause::kFeedGap, position_.epoch, record.sequence, record.sequence, update.feed_gap};
+      return PollStep::kGap;
+    }
+    if (!has_instrument(update) || update.instrument_id >= table_.get_id_count()) continue;
+    const std::uint32_t handle = table_.get_handle(update.instrument_id);
+    if (handle == InstrumentTable::kNone) continue;
+    batch.past_update = update;
+    batch.past_delivery = {position_.epoch, record.sequence, {handle}, kNeverFreshNs, batch.clock};
+    return PollStep::kPastUpdate;
+  }
+  stage_ = Stage::kDone;
+  return PollStep::kDone;
+}
+
+PollStep HistoryReader::report_rest(GapCause cause, detail::PollBatch& batch) noexcept {
+  ring_position_ = end_.ring_position;
+  if (cause != GapCause::kEpochChange && position_.sequence + 1 == end_.next_sequence) return PollStep::kDone;
+  batch.gap = {cause, position_.epoch, position_.sequence + 1,
+               cause == GapCause::kEpochChange ? kUnknownSequence : end_.next_sequence - 1};
+  return PollStep::kGap;
+}
+
+}  // namespace furlong

@@ -1,0 +1,135 @@
+#include "client/subscriber_fixture.hpp"
+
+namespace furlong::test_support {
+namespace {
+
+using testing::Contains;
+using testing::Not;
+
+class StartAfter : public SubscriberFixture {
+ protected:
+  StartAfter() : SubscriberFixture(1024) {}
+
+  ReaderPosition get_position(std::uint64_t sequence) { return {host.get_writer().get_state().epoch, sequence}; }
+};
+
+TEST_F(StartAfter, DeliversTheLaterUpdatesAsNotFreshAndThenTheSnapshot) {
+  host.publish_quotes(0, 2);
+  host.publish_heartbeat();
+  host.publish_quotes(1, 1);
+  log.after_event = [&](const std::string& line) {
+    EXPECT_EQ(subscriber->get_fresh_quote(kFirstHandle).has_value(), !line.starts_with("update")) << line;
+  };
+  EXPECT_THAT(subscribe({.start_after = get_position(4)}),
+              ElementsAre("update 5 IBM not_fresh", "update 6 BAC not_fresh", "snapshot 1:6 IBM BAC XOM", "live"));
+  log.after_event = nullptr;
+  host.publish_quotes(2, 1);
+  EXPECT_THAT(drain(), ElementsAre("update 7 XOM"));
+}
+
+TEST_F(StartAfter, CountsNoTradeTwiceInTheState) {
+  for (int index = 0; index < 3; ++index) host.publish(make_trade(1, 0, {5, 10}));
+  host.publish_quotes(0, 1);
+  EXPECT_THAT(subscribe({.symbols = {"BAC"}, .start_after = get_position(5)}),
+              ElementsAre("update 6 BAC not_fresh", "snapshot 1:7 BAC", "live"));
+  EXPECT_EQ(subscriber->get_fresh_volume(kFirstHandle), 30U);
+}
+
+TEST_F(StartAfter, NewestPositionHasOnlyTheSnapshot) {
+  EXPECT_THAT(subscribe({.start_after = get_position(3)}), ElementsAre("snapshot 1:3 IBM BAC XOM", "live"));
+}
+
+TEST_F(StartAfter, WaitsForAHostThatIsBehindThePosition) {
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = get_position(5)}), IsEmpty());
+  host.publish_quotes(0, 3);
+  EXPECT_THAT(drain(), ElementsAre("update 6 IBM not_fresh", "snapshot 1:6 IBM", "live"));
+}
+
+TEST_F(StartAfter, ReportsAFeedGapInItsOrder) {
+  host.publish_quotes(0, 1);
+  host.publish(make_gap_update(5, 9));
+  host.publish_quotes(0, 1);
+  const std::vector<std::string> events = subscribe({.symbols = {"IBM"}, .start_after = get_position(3)});
+  EXPECT_THAT(std::vector(events.begin(), events.begin() + 4),
+              ElementsAre("update 4 IBM not_fresh", "gap feed_gap 5..5", "update 6 IBM not_fresh", "snapshot 1:6 IBM"));
+}
+
+TEST_F(StartAfter, LappedPositionIsAGap) {
+  host.publish_quotes(0, 2000);
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = get_position(10)}),
+              ElementsAre("gap lapped 11..2003", "snapshot 1:2003 IBM", "live"));
+}
+
+TEST_F(StartAfter, LapDuringTheDeliveryIsAGapFromTheNextUpdate) {
+  host.publish_quotes(0, 10);
+  log.after_event = [&](const std::string& line) {
+    if (line.starts_with("update 5 ")) host.publish_quotes(0, 2000);
+  };
+  const std::vector<std::string> events = subscribe({.symbols = {"IBM"}, .start_after = get_position(3)});
+  EXPECT_THAT(std::vector(events.begin(), events.begin() + 4),
+              ElementsAre("update 4 IBM not_fresh", "update 5 IBM not_fresh", "gap lapped 6..13", "snapshot 1:13 IBM"));
+  EXPECT_THAT(drain(), Contains("gap lapped 14..2013"));
+}
+
+TEST_F(StartAfter, SnapshotOfTheHostIsAGap) {
+  host.publish_elsewhere(make_quote(0, 0, {}));
+  host.install_current_state();
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = get_position(3)}),
+              ElementsAre("gap host_recovery 4..4", "snapshot 1:4 IBM", "live"));
+}
+
+TEST_F(StartAfter, GivesNoUpdateOfAnIdToItsLaterSymbol) {
+  host.publish_quotes(0, 1);
+  host.publish(define_symbol(0, "NEW"));
+  EXPECT_THAT(subscribe({.symbols = {"NEW"}, .start_after = get_position(3)}),
+              ElementsAre("gap symbol_change 4..5", "snapshot 1:5 NEW", "live"));
+}
+
+TEST_F(StartAfter, ContinuesAcrossAFailoverOnlyFromAPositionThatTheNewEpochHas) {
+  host.publish_quotes(0, 1);
+  const Epoch epoch = get_position(0).epoch;
+  SegmentWriter& writer = host.get_writer();
+  writer.continue_in_epoch({2}, {{epoch, 5}}, {0, -kNoTimeNs, 0}, test_time_ns);
+  writer.append_update(make_quote(0, 0, {}), test_time_ns);
+  writer.commit();
+  subscriber.emplace(SubscriberOptions{.stream = "test", .clock = &get_test_time_ns, .start_after = {epoch, 3}},
+                     host.make_provider());
+  struct {
+    void on_update(const Update&, const Delivery& delivery) {
+      positions.push_back({delivery.epoch, delivery.sequence});
+    }
+    std::vector<ReaderPosition> positions;
+  } handler;
+  subscriber->poll_pending(handler);
+  EXPECT_THAT(handler.positions, ElementsAre(ReaderPosition{epoch, 4}, ReaderPosition{{2}, 5}));
+  for (const ReaderPosition& position : {ReaderPosition{epoch, 5}, ReaderPosition{{7}, 5}}) {
+    EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = position}),
+                ElementsAre("gap epoch_change 6..", "snapshot 2:5 IBM", "live"));
+  }
+}
+
+TEST_F(StartAfter, LongHistoryTakesSeveralPollsAndSurvivesANewSegmentAndAnException) {
+  host.publish_quotes(0, 900);
+  subscriber.emplace(SubscriberOptions{.stream = "test", .clock = &get_test_time_ns, .start_after = get_position(3)},
+                     host.make_provider());
+  log.subscriber = &*subscriber;
+  EXPECT_LT(subscriber->poll(log), 900U);
+  EXPECT_TRUE(subscriber->has_work());
+  host.replace_segment(geometry);
+  test_time_ns += kSecondNs / 2;
+  log.after_event = [](const std::string&) { throw std::runtime_error("callback"); };
+  EXPECT_THROW(subscriber->poll(log), std::runtime_error);
+  log.after_event = nullptr;
+  const std::vector<std::string> events = drain();
+  for (std::size_t index = 0; index < 900; ++index)
+    ASSERT_EQ(events.at(index), "update " + std::to_string(index + 4) + " IBM not_fresh");
+  EXPECT_EQ(events.at(900), "snapshot 1:903 IBM BAC XOM");
+  EXPECT_THAT(events, Not(Contains("live")));
+}
+
+TEST_F(StartAfter, IsRefusedWithConflation) {
+  EXPECT_THROW(subscribe({.conflate = true, .start_after = get_position(3)}), std::invalid_argument);
+}
+
+}  // namespace
+}  // namespace furlong::test_support
