@@ -41,8 +41,7 @@ enum class StandbyReadiness : std::uint8_t {
        "no update or snapshot has shown that it has the stream's instrument ids",
        "it has missed a part of the feed that its host's segment has not reached", "it has not polled for a second",
        "the recovery server of its host does not run", "its multicast reaches no other host",
-       "an earlier run of a file or the generator did not stop cleanly on this host; `furlong reset-feed` plays it "
-       "from the start"});
+       "an earlier replay did not stop cleanly on this host; `furlong reset-feed` plays it from the start"});
 }
 
 }  // namespace furlong

@@ -11,8 +11,9 @@
 namespace furlong {
 namespace {
 
-const ClusterConfig& require_feed_clock(const ClusterConfig& config) {
-  if (config.feed_clock != FeedClock::kProbed) return config;
+const HostConfig& find_handler_host(const ClusterConfig& config, const std::string& name) {
+  const HostConfig& host = find_publisher_host(config, name);
+  if (config.feed_clock != FeedClock::kProbed) return host;
   throw ConfigError(
       config.path +
       R"(: a linked feed handler cannot probe its source's clock, so the [feed] table needs either max_clock_error, )"
@@ -82,14 +83,13 @@ class Publisher::Implementation : public PublisherNode {
 
 Publisher::Publisher(const PublisherOptions& options) {
   const ClusterConfig config = load_config(options.config_path).cluster;
-  implementation_ =
-      std::make_unique<Implementation>(require_feed_clock(config), find_publisher_host(config, options.host),
-                                       PublisherNode::Options{options.notifies_supervisor});
+  implementation_ = std::make_unique<Implementation>(config, find_handler_host(config, options.host),
+                                                     PublisherNode::Options{options.notifies_supervisor});
 }
 
 Publisher::Publisher(const ClusterConfig& config, const std::string& host)
-    : implementation_(std::make_unique<Implementation>(require_feed_clock(config), find_publisher_host(config, host),
-                                                       PublisherNode::Options{})) {}
+    : implementation_(
+          std::make_unique<Implementation>(config, find_handler_host(config, host), PublisherNode::Options{})) {}
 
 Publisher::Publisher(Publisher&&) noexcept = default;
 
