@@ -19,11 +19,13 @@ void flip_bit(TimedCluster& cluster, std::size_t offset) {
 
 TEST(DamagedServer, LeavesTheSnapshotToAnIntactOne) {
   TimedCluster cluster({.ring_slots = kRingSlots});
+  cluster.updates_per_second = 0;  // An update would overwrite the damage.
+  cluster.run_for(10 * kMillisecondNs);
   const RegionList regions =
       plan_regions(cluster.get_host(0).make_provider()->find_new_segment().value().get_geometry());
   const auto get_offset = [&](RegionKind kind) { return std::ranges::find(regions, kind, &Region::kind)->offset; };
-  flip_bit(cluster, get_offset(RegionKind::kTable) - get_offset(RegionKind::kSlots) +
-                        offsetof(InstrumentState, symbol));  // No update overwrites it.
+  flip_bit(cluster, get_offset(RegionKind::kTable) - get_offset(RegionKind::kSlots) + offsetof(TableEntry, state) +
+                        offsetof(InstrumentState, symbol));
   cluster.run_for(10 * kMillisecondNs);
   const std::uint64_t root_size = cluster.get_count(0, Counter::kSnapshotBytes);
   const std::uint64_t damaged_size = cluster.get_total(Counter::kSnapshotBytes) - root_size;

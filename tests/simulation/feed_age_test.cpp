@@ -40,6 +40,17 @@ TEST_F(FeedAge, ExcludesTheDeclaredPathDelay) {
   expect_stale_only_while_delayed();
 }
 
+TEST_F(FeedAge, AllowsForASlowClockDuringThePathDelay) {
+  config_.feed_clock = FeedClock::kProbed;
+  config_.path_delay_ns = 70 * kMillisecondNs;
+  hosts_[kPrimary]->clock_drift_ppm = 1 - config_.clock_drift_ppm;
+  run_for(100 * kMillisecondNs);
+  get_publisher(kPrimary).get_admission().add_clock_sample(
+      {kWallOriginNs - kSecondNs, hosts_[kPrimary]->read_time_ns(), kWallOriginNs + now_ns_});
+  EXPECT_GT(count_fresh_samples(config_.path_delay_ns), 900);
+  EXPECT_EQ(hosts_[kPrimary]->get_counters()[Counter::kFeedClockDisagreements].get(), 0U);
+}
+
 TEST_F(FeedAge, OutlastsTheLossOfTheSegmentAndOfEveryReply) {
   ASSERT_GT(count_fresh_samples(0), 0);
   drop_datagrams(kAllHosts, 1U << kPrimary, 600 * kMillisecondNs);

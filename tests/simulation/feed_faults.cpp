@@ -191,6 +191,7 @@ std::string crash_during_pause(World& world, std::int64_t end_ns) {
 }
 
 std::string start_fault(World& world, FaultKind kind, std::uint32_t host_index, std::int64_t end_ns) {
+  if (world.hosts.front()->is_replay && world.feed.get_run().get_size() == 0) return "nothing";  // It has not started.
   switch (kind) {
     case kQuietMarket:
       world.quiet_market_end_ns = end_ns;

@@ -11,6 +11,7 @@ namespace furlong {
 struct StandbyStatus {
   FeedPosition feed_position;
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
+  std::int64_t feed_origin_ns = kNoTimeNs;   // Its state was current then.
   std::int64_t excess_delay_ns = 0;
   FeedCoverage coverage;                // Of the epoch that it would start.
   bool is_feed_live = false;            // It has lately had a message or a heartbeat, and has no conflict.

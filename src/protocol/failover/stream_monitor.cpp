@@ -117,7 +117,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
     lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
     undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
   }
-  if (now_ns - own.feed_arrival_ns + own.excess_delay_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
+  if (now_ns - own.feed_origin_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
   health_.is_bypassed = (segment.flags & kIsolatedFlag) != 0;

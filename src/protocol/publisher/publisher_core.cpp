@@ -67,7 +67,8 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
   context_.counters[Counter::kFeedGaps].add();
   if (role_ == Role::kHoldingGap && held_gaps_.size() == kMaxHeldGapCount) release_held_gap();
   if (role_ == Role::kActive) {
-    if (!try_hold_gap(now_ns)) return write_gap(next_sequence);
+    // A new session's empty table must not outlast this call, since any earlier state could replace it.
+    if (is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns)) return write_gap(next_sequence);
     standby_.restart_from_segment();
   }
   standby_.apply_gap(next_sequence);
@@ -413,6 +414,7 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
                                  admission_.get_position().next_sequence + context_.config.retained_feed_updates / 2;
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
+          .feed_origin_ns = times.origin_ns,
           .excess_delay_ns = admission_.get_excess_delay_ns(),
           .coverage = standby_.get_coverage(),
           .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&

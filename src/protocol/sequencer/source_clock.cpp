@@ -33,7 +33,10 @@ std::int64_t SourceClock::get_earliest_arrival_ns(std::uint64_t session_id, std:
     if (session_id != next_bound_.session_id) return kUnboundedOriginNs;
     std::swap(bound_, next_bound_);
   }
-  const auto get_arrival_ns = [&] { return convert_time(bound_, feed_time_ns) + config_.path_delay_ns; };
+  // This host's clock can be slow.
+  const std::int64_t path_delay_ns =
+      config_.path_delay_ns - get_max_drift_ns(config_.path_delay_ns, config_.clock_drift_ppm);
+  const auto get_arrival_ns = [&] { return convert_time(bound_, feed_time_ns) + path_delay_ns; };
   if (get_arrival_ns() > now_ns && get_arrival_ns() > clocks_.get_time_ns()) [[unlikely]] {
     counters_[Counter::kFeedClockDisagreements].add();
     bound_ = {};
