@@ -84,3 +84,9 @@ def cluster(furlong_binary, source_directory):
         cluster = LoopbackCluster(furlong_binary, source_directory / "examples" / "cluster.toml", Path(directory))
         yield cluster
         cluster.stop_processes()
+
+
+@pytest.fixture
+def declared_feed_clock(cluster):
+    """A linked feed handler needs it. The tests' sources and publishers share one wall clock."""
+    cluster.edit_config("\n[feed]\n", '\n[feed]\nmax_clock_error = "0s"\n')

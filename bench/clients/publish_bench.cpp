@@ -25,8 +25,8 @@ struct CppInterface {
   explicit CppInterface(const char* config_path) : publisher({.config_path = config_path}) {
     while (!publisher.is_ready()) publisher.publish_heartbeat(get_time_ns());
   }
-  bool publish(std::span<const Update> updates) {
-    return publisher.publish(updates, get_time_ns()) == PublishResult::kAccepted;
+  bool publish(std::span<const Update> updates, std::int64_t feed_time_ns) {
+    return publisher.publish(updates, get_time_ns(), feed_time_ns) == PublishResult::kAccepted;
   }
   bool publish_message(const FeedMessage& message) {
     return publisher.publish_message(message) == PublishResult::kAccepted;
@@ -49,9 +49,9 @@ struct CInterface {
   static const FurlongUpdate* get_data(std::span<const Update> updates) {
     return reinterpret_cast<const FurlongUpdate*>(updates.data());
   }
-  [[nodiscard]] bool publish(std::span<const Update> updates) const {
-    return furlong_publisher_publish(publisher.get(), get_data(updates), updates.size(), furlong_get_time_ns()) ==
-           FURLONG_PUBLISH_ACCEPTED;
+  [[nodiscard]] bool publish(std::span<const Update> updates, std::int64_t feed_time_ns) const {
+    return furlong_publisher_publish_timed(publisher.get(), get_data(updates), updates.size(), furlong_get_time_ns(),
+                                           feed_time_ns) == FURLONG_PUBLISH_ACCEPTED;
   }
   [[nodiscard]] bool publish_message(const FeedMessage& message) const {
     const FurlongFeedMessage copy{message.session_start_ns, message.sequence,          message.feed_time_ns,
@@ -112,7 +112,7 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
   const std::int64_t wall_offset_ns = session_start_ns - get_time_ns();
   bool is_accepted =
       workload.call == Call::kUnsequenced
-          ? interface.publish(make_definitions())
+          ? interface.publish(make_definitions(), session_start_ns)
           : interface.publish_batch({session_start_ns, 1, session_start_ns, get_time_ns(), make_definitions()});
   std::uint64_t sequence = kInstrumentCount + 1;
   std::uint64_t packet_end_sequence = 0;
@@ -130,7 +130,7 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
         time_ns = get_time_ns();
       }
       if (workload.call == Call::kUnsequenced) {
-        is_accepted &= interface.publish(updates);
+        is_accepted &= interface.publish(updates, time_ns + wall_offset_ns);
       } else if (workload.call == Call::kMessage) {
         is_accepted &=
             interface.publish_message({session_start_ns, sequence++, time_ns + wall_offset_ns, time_ns, updates});

@@ -45,10 +45,13 @@ READER_COMMANDS = {
     "python-change-batch": [*PYTHON_READER, "change-batch", "spin"],
     **SUBSCRIBING_COMMANDS,
 }
+OPENING_SIZE = 1 + 2 * INSTRUMENT_COUNT  # The session's initial feed gap, the definitions and the statuses.
 CONFIG_TEMPLATE = """
 stream = "clients"
 [network]
 transport = "unicast"
+[feed]
+age_from = "arrival"
 [[hosts]]
 name = "local"
 address = "127.74.0.1"
@@ -95,7 +98,7 @@ def run_processes(
         config_path = Path(directory, "cluster.toml")
         config_path.write_text(CONFIG_TEMPLATE.format(directory=directory))
         writer_arguments = [BUILD_DIRECTORY / "bin/clients_writer", config_path, rate, update_count, *symbols]
-        reader_arguments = [*READER_COMMANDS[reader_name], directory, INSTRUMENT_COUNT + update_count, *symbols]
+        reader_arguments = [*READER_COMMANDS[reader_name], directory, OPENING_SIZE + update_count, *symbols]
         pipe = subprocess.PIPE
         with subprocess.Popen([*timeout, *map(str, writer_arguments)], stdin=pipe, stdout=pipe) as writer:
             read_until(writer, b"defined\n")

@@ -30,6 +30,9 @@ void publish_or_throw(Publisher& publisher, std::span<const Update> updates, std
 void define_instruments(Publisher& publisher) {
   while (!publisher.is_active()) publisher.publish_heartbeat(get_time_ns());
   publish_or_throw(publisher, make_definitions(), get_time_ns());
+  for (std::uint32_t id = 0; id < kInstrumentCount; ++id) {
+    publish_or_throw(publisher, std::array{make_status(id, 0, TradingStatus::kTrading)}, get_time_ns());
+  }
 }
 
 void publish_quotes(Publisher& publisher, const std::vector<std::uint32_t>& ids, double rate, std::uint64_t count) {

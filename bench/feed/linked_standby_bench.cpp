@@ -163,6 +163,8 @@ void run_reader(const ClusterConfig& config, const HostConfig& host, const Sched
 
 void run_benchmark(const Options& options, const std::filesystem::path& directory) {
   ClusterConfig config{.stream = "linked_standby_bench", .live_group = 0xEFFF'4671, .repair_group = 0xEFFF'4672};
+  config.feed_clock = FeedClock::kDeclared;
+  config.max_clock_error_ns = 200 * kMicrosecondNs;  // The schedule's clock drifts from the wall clock.
   for (const std::uint32_t number : {1, 2}) {
     const std::string name = std::to_string(number);
     config.hosts.push_back({.name = name,

@@ -72,7 +72,7 @@ class FurlongSystem {
   const Workload& workload_;
   Settings settings_;
   SharedMemoryDirectory directory_;
-  ClusterConfig config_{.stream = kStream};
+  ClusterConfig config_{.stream = kStream, .feed_clock = FeedClock::kArrival};
   ChildProcesses daemons_;
 };
 
@@ -80,8 +80,9 @@ class FurlongSystem::Sink {
  public:
   explicit Sink(const FurlongSystem& system) : publisher_(start_publisher(system)) {
     for (std::uint32_t id = 0; id < system.options_.instrument_count; ++id) {
-      const Update update = make_definition(id, 0, Symbol::parse(make_symbol_text(id)).value_or(Symbol{}));
-      publish({&update, 1}, get_time_ns());
+      publish(std::array{make_definition(id, 0, Symbol::parse(make_symbol_text(id)).value_or(Symbol{})),
+                         make_status(id, 0, TradingStatus::kTrading), make_trade_summary(id, 0, {kNoPrice, 0, 0})},
+              get_time_ns());
     }
   }
   [[nodiscard]] bool is_ready() const { return publisher_.is_ready(); }
@@ -105,7 +106,7 @@ class FurlongSystem::Source {
   Source(const FurlongSystem& system, int reader, UpdateChecker& checker)
       : subscriber_(make_options(system, reader)),
         checker_(checker),
-        first_sequence_(system.options_.instrument_count + 1) {}
+        first_sequence_(get_opening_size(system.options_.instrument_count) + 1) {}
 
   bool poll() { return subscriber_.poll(*this) != 0; }
   void wait() { subscriber_.wait(); }
@@ -116,7 +117,7 @@ class FurlongSystem::Source {
 
   // The sum over all instruments shows an update that a snapshot missed or doubled.
   [[nodiscard]] std::optional<std::uint64_t> get_total_volume() const {
-    if (subscriber_.get_instrument_count() + 1 != first_sequence_) return std::nullopt;
+    if (get_opening_size(subscriber_.get_instrument_count()) + 1 != first_sequence_) return std::nullopt;
     std::uint64_t volume = 0;
     for (std::uint32_t handle = 0; handle < subscriber_.get_instrument_count(); ++handle) {
       volume += subscriber_.get_last_state({handle}).volume;
@@ -125,7 +126,7 @@ class FurlongSystem::Source {
   }
 
   void on_update(const Update& update, const Delivery& delivery) noexcept {
-    if (delivery.sequence < first_sequence_) return;  // A definition.
+    if (delivery.sequence < first_sequence_) return;  // Of the opening.
     checker_.check_update(update);
     if (update.payload_words[0] + first_sequence_ != delivery.sequence) checker_.report_error();
   }
@@ -134,6 +135,9 @@ class FurlongSystem::Source {
   }
 
  private:
+  // The feed gap that starts an unsequenced session, and the Sink's three updates for each instrument.
+  static std::uint64_t get_opening_size(std::uint64_t instrument_count) { return 1 + 3 * instrument_count; }
+
   static SubscriberOptions make_options(const FurlongSystem& system, int reader) {
     SubscriberOptions options{.stream = kStream,
                               .directory = system.directory_.get_host_path(system.options_.get_reader_host(reader)),
@@ -147,7 +151,7 @@ class FurlongSystem::Source {
 
   Subscriber subscriber_;
   UpdateChecker& checker_;
-  const std::uint64_t first_sequence_;  // The definitions come first.
+  const std::uint64_t first_sequence_;
 };
 
 }  // namespace

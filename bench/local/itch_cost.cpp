@@ -114,14 +114,18 @@ void print_costs(const Session& session) {
                                   .is_publisher = true,
                                   .is_recovery = true,
                                   .directory = directory.get_host_path(0),
-                                  .ring_slots = 1U << 21U}}},
+                                  .ring_slots = 1U << 21U}},
+                       .feed_clock = FeedClock::kDeclared,
+                       .max_clock_error_ns = 100 * kMicrosecondNs},
                       "host");
   Subscriber subscriber({.stream = "bench", .directory = directory.get_host_path(0), .max_age_ns = 10 * kSecondNs});
   const std::int64_t session_start_ns = get_wall_time_ns();
   VolumeCounter counter;
   wait_until("the stream", [&] {
-    static_cast<void>(publisher.publish_heartbeat(
-        {.session_start_ns = session_start_ns, .next_sequence = 1, .arrival_time_ns = get_time_ns()}));
+    static_cast<void>(publisher.publish_heartbeat({.session_start_ns = session_start_ns,
+                                                   .next_sequence = 1,
+                                                   .feed_time_ns = session_start_ns,
+                                                   .arrival_time_ns = get_time_ns()}));
     subscriber.poll(counter);
     return subscriber.get_status() == Status::kLive;
   });

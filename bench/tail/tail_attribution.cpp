@@ -98,6 +98,8 @@ class Benchmark {
           fmt::format("namespace_count={} is too low; use scripts/with-hosts 2", options.get_host_count()));
     }
     config_.cluster.stream = "bench";
+    config_.cluster.feed_clock = FeedClock::kDeclared;
+    config_.cluster.max_clock_error_ns = 200 * kMicrosecondNs;  // The schedule's clock drifts from the wall clock.
     for (int host = 0; host <= (is_udp_ ? kRemoteHost : kPublisherHost); ++host) {
       config_.cluster.hosts.push_back({.name = std::to_string(host),
                                        .address = get_address(host),

@@ -23,13 +23,12 @@ namespace {
 constexpr std::int64_t kHoldTimeoutNs = 20 * furlong::kMillisecondNs;
 constexpr std::int64_t kWrongClockDurationNs = 300 * furlong::kMillisecondNs;
 constexpr std::int64_t kStallDurationNs = 300 * furlong::kMillisecondNs;
-constexpr std::int64_t kRestatementIntervalNs = 7 * furlong::kMillisecondNs;
 
 volatile std::sig_atomic_t handler_signal = 0;
 
 struct Datagram {
   DatagramHeader header;
-  std::array<FurlongUpdate, kMaxDatagramUpdateCount> updates;
+  std::array<FurlongUpdate, kMaxSnapshotUpdateCount> updates;
 };
 
 // Holds the datagrams of one receive call. The others wait in the socket.
@@ -76,7 +75,7 @@ class LineReader {
     return &message_;
   }
 
-  [[nodiscard]] bool is_restatement() const { return header_.version == kRestatementVersion; }
+  [[nodiscard]] bool is_snapshot() const { return header_.version == kSnapshotVersion; }
 
   // No later than the arrival of any message that this line has yet to supply.
   [[nodiscard]] std::int64_t get_empty_time_ns() const { return empty_time_ns_; }
@@ -91,7 +90,7 @@ class LineReader {
     std::memcpy(&datagram_, unread_bytes_.data(), size);
     const DatagramHeader& header = datagram_.header;
     return size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
-           (header.version == DatagramHeader{}.version || header.version == kRestatementVersion) &&
+           (header.version == DatagramHeader{}.version || header.version == kSnapshotVersion) &&
            header.checksum == compute_checksum(&datagram_, size);
   }
 
@@ -99,7 +98,7 @@ class LineReader {
 
   // One send of the feeder is published in one call, so that this parsing overlaps with a standby's other thread.
   [[nodiscard]] bool continues_message(const DatagramHeader& header) const {
-    return header.version == header_.version && header.session_start_ns == header_.session_start_ns &&
+    return !is_snapshot() && header.version == header_.version && header.session_start_ns == header_.session_start_ns &&
            header.feed_time_ns == header_.feed_time_ns && header.sequence == header_.sequence + updates_.size();
   }
 
@@ -185,13 +184,12 @@ class FeedHandler {
     }
   }
 
-  // Each handler has its own timer, so the two restate different instruments at different sequences.
-  void publish_restatement_if_due(const FurlongFeedBatch& message) {
-    if (message.arrival_time_ns < next_restatement_ns_) return;
-    next_restatement_ns_ = message.arrival_time_ns + kRestatementIntervalNs;
-    const FurlongFeedRestatement restatement{message.session_start_ns, message.first_sequence, message.updates,
-                                             message.update_count};
-    furlong_publisher_publish_feed_restatement(publisher_.get(), &restatement);
+  // One in four is loaded without asking, so the library also gets snapshots that it must refuse.
+  void load_snapshot_if_needed(const FurlongFeedBatch& message) {
+    if (++snapshot_count_ % 4 != 0 && !furlong_publisher_needs_snapshot(publisher_.get())) return;
+    const FurlongFeedSnapshot snapshot{message.session_start_ns, message.first_sequence, message.updates,
+                                       message.update_count};
+    furlong_publisher_load_snapshot(publisher_.get(), &snapshot);
   }
 
   // Stalls, and then passes the time at which it reads each message as its arrival time.
@@ -221,8 +219,8 @@ class FeedHandler {
     for (std::size_t index = 0; index < lines_.size(); ++index) {
       const FurlongFeedBatch* message = lines_[index].peek_message();
       if (message == nullptr || must_hold(*message, lines_[1 - index])) continue;
-      if (lines_[index].is_restatement()) {
-        publish_restatement_if_due(*message);
+      if (lines_[index].is_snapshot()) {
+        load_snapshot_if_needed(*message);
       } else {
         FurlongFeedBatch batch = *message;
         batch.arrival_time_ns = std::min(batch.arrival_time_ns, lines_[1 - index].get_empty_time_ns());
@@ -255,7 +253,7 @@ class FeedHandler {
   std::uint64_t next_sequence_ = 1;
   std::int64_t wrong_clock_end_ns_ = 0;
   std::int64_t dequeue_time_end_ns_ = 0;
-  std::int64_t next_restatement_ns_ = 0;
+  std::uint64_t snapshot_count_ = 0;
 };
 
 }  // namespace

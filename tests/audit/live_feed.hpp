@@ -27,8 +27,9 @@ struct DatagramHeader {
 };
 static_assert(sizeof(DatagramHeader) == 40);
 
-// The audit's own version: the updates restate one instrument as of `sequence`. Only its feed handler gets these.
-inline constexpr std::uint16_t kRestatementVersion = 0x8000;
+// The audit's own version: the updates are the whole table as of `sequence`. Only its feed handler gets these.
+inline constexpr std::uint16_t kSnapshotVersion = 0x8000;
+inline constexpr std::size_t kMaxSnapshotUpdateCount = 256;
 inline constexpr std::size_t kMaxDatagramUpdateCount = 35;  // At an MTU of 1500.
 
 [[nodiscard]] inline std::int64_t read_wall_clock_ns() {

@@ -22,7 +22,7 @@ FEATURES = {
     "mirror": "set network.mirror_group",
     "linked": "publish from a linked feed handler",
     "unbatched": "with linked, handlers make one publishing call for each datagram",
-    "rewind": "with linked and the profile mistakes, handlers rewind at most starts and restate by their own timers",
+    "rewind": "with linked and the profile mistakes, handlers rewind at most starts and load snapshots",
     "default_timeout": "keep the default takeover_timeout, at which a takeover without a fault is allowed",
     "drift": "give the hosts' clocks different rates",
     "onload": "run the daemons under the Onload mock, so without offloads",
@@ -154,8 +154,8 @@ class Plan:
         if "mirror" in self.features:
             lines.append('mirror_group = "239.255.70.3"')
         lines += ["[feed]", generator_keys]
-        if "rewind" in self.features:  # The checker counts a rewound message's age from its first sending.
-            lines.append('max_delay = "0s"')
+        if has_live_feed:  # One machine has one wall clock. The allowance bounds the error between several.
+            lines.append(f'max_clock_error = "{self.profile.age_allowance_ns}ns"')
         if has_live_feed:
             lines += [f'source = "udp"\nsender_addresses = ["{self.feed_address}"]',
                       'line_a = "{}"\nline_b = "{}"'.format(*self.list_feed_lines())]

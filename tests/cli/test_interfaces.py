@@ -12,7 +12,7 @@ from support.namespaces import run_in_namespaces
 def run_daemon_on_interface(cluster, script, role, host):
     """Runs `script` in a network namespace that has the interface `data`, with the daemon's command as arguments."""
     cluster.edit_config('address = "127.0.0.', 'address = "10.202.0.')
-    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 100\n')
+    cluster.replace_feed_table('[feed]\nmax_clock_error = "0s"\ninstrument_count = 10\nrate = 100\n')
     setup = """
         add_interface() { ip link add data type veth peer name peer && ip link set data up; }
         ip link set lo up && add_interface || exit 77
@@ -31,6 +31,7 @@ def run_daemon_on_interface(cluster, script, role, host):
     ],
 )
 def test_route_with_a_lower_mtu_is_logged_and_the_daemon_runs(cluster, route, expected_text):
+    cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["recovery"]')
     script = f"""
         ip address add 10.202.0.1/24 dev data && ip route add {route} dev data mtu 1200 || exit 77
         "$@" 2> daemon.log &

@@ -5,10 +5,15 @@ import signal
 import subprocess
 import time
 
+import pytest
+
 from support.loopback_cluster import TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
+
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
 
 FEED_HANDLER_SOURCE = """
 #include <furlong/publisher.hpp>
+#include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <unistd.h>
@@ -18,7 +23,10 @@ int main(int, char** argv) {
   std::signal(SIGHUP, [](int) { furlong::Publisher::request_reload(); });
   std::signal(SIGINT, SIG_DFL);
   furlong::Publisher publisher({.config_path = argv[1]});
-  for (;; usleep(500)) publisher.publish_heartbeat(furlong::get_time_ns());
+  for (;; usleep(500)) {
+    const std::chrono::nanoseconds feed_time = std::chrono::system_clock::now().time_since_epoch();
+    publisher.publish_heartbeat(furlong::get_time_ns(), feed_time.count());
+  }
 }
 """
 

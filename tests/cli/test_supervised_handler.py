@@ -11,6 +11,8 @@ import pytest
 
 from support.loopback_cluster import TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
 
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
+
 # Arguments: the message that reports readiness, and the seconds of work before it.
 NOTIFYING_PROGRAM = """
 import os, socket, sys, time

@@ -60,6 +60,7 @@ class Stream:
             [network]
             transport = "unicast"
             [feed]
+            max_clock_error = "0s"
             instrument_count = 10
             rate = 1000
             [metrics]

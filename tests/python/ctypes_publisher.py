@@ -38,12 +38,8 @@ def make_trade_summary(instrument_id, price, size, volume):
     return struct.pack(HEADER + "qQQ", instrument_id, 5, 3, 0, SOURCE_TIME_NS, price, size, volume)
 
 
-def get_time():
-    return ctypes.c_int64(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW))
-
-
 class Publisher:
-    """Publishes the stream "python" in `directory`, with a ring of 4096 slots."""
+    """Publishes a sequenced feed as the stream "python" in `directory`, with a ring of 4096 slots."""
 
     def __init__(self, library_path, directory):
         config_path = directory / "cluster.toml"
@@ -54,6 +50,8 @@ class Publisher:
             max_age = "60s"
             [network]
             transport = "unicast"
+            [feed]
+            age_from = "arrival"
             [[hosts]]
             name = "a"
             address = "127.72.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
@@ -68,20 +66,32 @@ class Publisher:
         error = ctypes.create_string_buffer(1024)
         self.handle = ctypes.c_void_p(self.library.furlong_publisher_open(bytes(config_path), None, error))
         assert self.handle, error.value
+        self.session_start_ns = time.time_ns()
+        self.next_sequence = 1
         deadline = time.monotonic() + 30
         while not self.library.furlong_publisher_is_active(self.handle):
             assert time.monotonic() < deadline
-            self.library.furlong_publisher_publish_heartbeat(self.handle, get_time())
+            self.publish_heartbeat()
+
+    def call_publisher(self, function, updates):
+        """FurlongFeedBatch and FurlongFeedMessage have the same layout."""
+        records = ctypes.create_string_buffer(b"".join(updates))
+        call = struct.pack("qQqqPN", self.session_start_ns, self.next_sequence, self.session_start_ns,
+                           time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), ctypes.addressof(records), len(updates))
+        assert function(self.handle, call) == 0
 
     def publish(self, *updates):
-        update_count = ctypes.c_size_t(len(updates))
-        assert self.library.furlong_publisher_publish(self.handle, b"".join(updates), update_count, get_time()) == 0
+        self.call_publisher(self.library.furlong_publisher_publish_feed_batch, updates)
+        self.next_sequence += len(updates)
 
     def publish_heartbeat(self):
-        self.library.furlong_publisher_publish_heartbeat(self.handle, get_time())
+        self.publish()
 
     def publish_feed_gap(self):
-        self.library.furlong_publisher_publish_feed_gap(self.handle)
+        """Skips one sequence, and publishes a message without updates."""
+        self.next_sequence += 1
+        self.call_publisher(self.library.furlong_publisher_publish_feed_message, [])
+        self.next_sequence += 1
 
     def get_sequence(self):
         return self.library.furlong_publisher_get_sequence(self.handle)

@@ -10,6 +10,8 @@ import pytest
 
 from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
 
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
+
 # Arguments: the C library, the cluster file, and the descriptors to close first.
 HANGING_HANDLER = """
 import ctypes, os, signal, sys

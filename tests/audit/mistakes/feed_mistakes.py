@@ -156,9 +156,7 @@ class FeedMistakes:
 
     def run_hold_line_b(self) -> Steps:
         """As delay_line_b, for a publisher that may have no other line."""
-        self.sender.depends_on_line_b = True
         yield from self.run_delay_line_b()
-        self.sender.depends_on_line_b = False
 
     def run_hold_feed(self) -> Steps:
         """A queue delays both lines and loses nothing."""

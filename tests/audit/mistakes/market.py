@@ -16,7 +16,7 @@ FIELDS = (*EVENT_FIELDS, "volume")
 QUOTE, TRADE, STATUS, DEFINITION, TRADE_SUMMARY = range(1, 6)
 FIRST_USER_KIND, USER_LAYOUT = 16, "<3Q"
 END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
-RESTATEMENT_VERSION = 0x8000  # kRestatementVersion of live_feed.hpp.
+SNAPSHOT_VERSION = 0x8000  # kSnapshotVersion of live_feed.hpp.
 NO_PRICE = 2**63 - 1
 ABSENT = "-"  # No value may be fresh.
 STREAM_HASH = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3 % 2**64, b"audit", 0xCBF29CE484222325) % 2**32
@@ -132,11 +132,12 @@ class Session:
         self.feed_time_ns = max(self.feed_time_ns, time.time_ns() + self.clock_error_ns)
         return self.feed_time_ns
 
-    def encode_restatement(self, symbol: str) -> bytes:
+    def encode_snapshot(self) -> bytes:
         """Requires that unsent_updates is empty."""
-        self.add_refresh(symbol)
+        for symbol in self.ids:
+            self.add_refresh(symbol)
         updates, self.unsent_updates = self.unsent_updates, []
-        return encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates, RESTATEMENT_VERSION)
+        return encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates, SNAPSHOT_VERSION)
 
     def take_datagrams(self) -> Iterator[tuple[int, bytes]]:
         """Yields (line index, datagram) for the unsent updates, or for a heartbeat."""

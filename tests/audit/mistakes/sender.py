@@ -11,9 +11,7 @@ from furlong_scenario.system import MILLISECOND_NS, get_time_ns
 from .market import Market, Session
 
 CAPTURE_DATAGRAM_COUNT = 20_000
-# Rule 4 of docs/feeds.md excludes these two from a late message's age. They apply only to a held or rewound feed.
-MAX_FEED_DELAY_NS = 5 * MILLISECOND_NS  # The default feed.max_delay.
-MAX_BEST_DELAY_NS = MILLISECOND_NS  # 0.4 ms for the path, and clock_drift_ppm of a 3 s outage.
+SNAPSHOT_INTERVAL_NS = 50 * MILLISECOND_NS
 
 
 class Sender:
@@ -27,12 +25,12 @@ class Sender:
         self.file = options.record.open("w")
         self.capture: deque[tuple[int, bytes]] = deque(maxlen=CAPTURE_DATAGRAM_COUNT)
         self.line_b_delay_ns = 0
-        self.depends_on_line_b = False  # A publisher may get only the delayed line.
         self.delayed_datagrams: deque[tuple[int, bytes]] = deque()
         self.hold_ns = 0  # Delays both lines.
         self.held_datagrams: deque[tuple[int, int, bytes]] = deque()
         # The current numbering's datagrams, for a handler that rewinds.
         self.rewind_file = options.rewind_file and options.rewind_file.open("ab", buffering=0)
+        self.next_snapshot_ns = 0
 
     def clear_rewind_file(self) -> None:
         if self.rewind_file:
@@ -69,12 +67,10 @@ class Sender:
         while self.delayed_datagrams and self.delayed_datagrams[0][0] + self.line_b_delay_ns <= start_ns:
             self.send_datagram(1, self.delayed_datagrams.popleft()[1])
         end_ns = get_time_ns()
-        if self.rewind_file:  # With this feature, feed.max_delay is 0.
-            end_ns += MAX_BEST_DELAY_NS
-        elif self.hold_ns or self.depends_on_line_b:
-            end_ns += MAX_BEST_DELAY_NS + MAX_FEED_DELAY_NS
         session = self.sessions[-1]
-        if self.rewind_file and session.next_sequence > 1 and not (self.hold_ns or session.is_muted):
-            self.send_datagram(0, session.encode_restatement(self.market.choose_symbol()))
+        has_snapshot = self.rewind_file and session.next_sequence > 1 and not (self.hold_ns or session.is_muted)
+        if has_snapshot and end_ns >= self.next_snapshot_ns:
+            self.next_snapshot_ns = end_ns + SNAPSHOT_INTERVAL_NS
+            self.send_datagram(0, session.encode_snapshot())
         self.file.writelines(f"{start_ns} {end_ns} {change}\n" for change in self.market.unsent_changes)
         self.market.unsent_changes.clear()
