@@ -87,3 +87,24 @@ publisher knows, and at least the wall clock in milliseconds. Nothing compares i
 ## A stalled publisher is no silent feed
 
 `kFeedSilentFlag` compared the last arrival with the present time, which after a pause of the publishing thread blames the feed for the unread backlog. The silence now ends at the previous poll.
+
+## Size and cost
+
+The code that `src/protocol/publisher` had, the sender included, went from 5,609 to 3,470 lines, now in `sequencer/`, `failover/`, `publisher/` and `delivery/`.
+
+`admission_bench` on an idle machine, 3b4a8c3 against 42b12ce, three alternating runs, in ns an update. The gain is that of the deleted scans for restatements and forwarded gaps.
+
+| Updates in a call | Before | After |
+|---|---|---|
+| 1 | 32.7; 38.3; 35.4 | 29.4; 29.9; 30.2 |
+| 36 | 2.2; 2.2; 2.2 | 1.4; 1.4; 2.9 |
+| 256 | 1.7; 1.4; 1.5 | 0.8; 0.8; 1.5 |
+
+The probed bound costs 30 to 41 µs of `max_age`, and no latency. With `furlong feed` at 200,000 updates/s on loopback, a local reader's median apparent age was 38, 43 and 49 µs,
+against 8 µs with `max_clock_error = "0s"`, in three alternating runs.
+
+## Guesses that were wrong
+
+- A reader first remembered only its last generation. Two existing tests showed that an older one, which a returning host reports, then counts as a reset again. It keeps 16.
+- Refusing the heartbeats of an unsequenced feed with a standby would hang a handler that waits for `is_ready()`, with no result to show why. Only calls with updates are refused.
+- `feed_excess_delay_ns` first became the whole delay, which would have fired the shipped alert on every healthy feed. It is 0 unless the feed is late.
