@@ -28,7 +28,8 @@ namespace furlong {
                                                  std::int64_t now_ns) noexcept {
   const auto has_flag = [&](std::uint64_t flag) { return (head.flags & flag) != 0; };
   if (has_flag(kStoppedFlag)) return StaleReason::kNoWriter;
-  if (has_flag(kIsolatedFlag)) return StaleReason::kHostLink;
+  // A host that refuses an epoch renews only the conflict flag.
+  if (has_flag(kIsolatedFlag) && !has_flag(kFeedConflictFlag)) return StaleReason::kHostLink;
   if (has_flag(kFeedConflictFlag) || head.feed_mark.is_conflict()) return StaleReason::kFeedConflict;
   if (has_flag(kFeedSilentFlag)) return StaleReason::kFeedSilent;
   if (has_flag(kFeedLateFlag)) return StaleReason::kFeedLate;

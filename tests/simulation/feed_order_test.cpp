@@ -110,6 +110,17 @@ TEST_F(FeedOrder, CorrectedSourceClockNeedsNoOperator) {
   EXPECT_EQ(world_.feed_operator.get_reset_count(), 0U);
 }
 
+TEST_F(FeedOrder, FeedGapOfTheLastSessionCausesNoTakeover) {
+  world_.truth.allows_feed_gaps = true;
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) lose_feed_messages(host_index);
+  world_.run_for(300 * kMillisecondNs);
+  delay_feed(kPrimary, kMillisecondNs);
+  world_.feed.start_session();
+  world_.run_for(300 * kMillisecondNs);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;
+  expect_settled_on(kPrimary);
+}
+
 template <typename Fixture>
 class AnyFeedPath : public Fixture {};
 using FeedPaths = testing::Types<FeedOrder, FailoverFixture<keep_config, kUdpFeed, kTwoLines>>;

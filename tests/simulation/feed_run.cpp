@@ -238,7 +238,8 @@ TrueState FeedRun::get_state(std::uint32_t symbol_index, std::uint64_t index) co
 std::vector<std::uint8_t> FeedRun::get_stated_fields(std::uint64_t begin_index, std::uint64_t end_index,
                                                      std::span<const std::uint32_t> restated_symbol_indexes) const {
   // After a missed update, a new instrument may have had a halt and trades.
-  const std::uint8_t initial_fields = begin_index == 0 ? kAllFields : kDefinitionValid;
+  const std::uint8_t initial_fields =
+      begin_index == 0 && restated_symbol_indexes.empty() ? kAllFields : kDefinitionValid;
   std::vector<std::uint8_t> stated_fields(get_symbol_count());
   for (const std::uint32_t symbol_index : restated_symbol_indexes) {
     const TrueState state = get_state(symbol_index, begin_index);

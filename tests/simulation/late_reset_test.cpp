@@ -1,7 +1,6 @@
 // A wrong wall clock must not make an earlier reset look new.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -153,7 +152,7 @@ class LateResetDatedInTheFuture : public LateResetWithASlowLine {
 
 TEST_F(LateResetDatedInTheFuture, TakesNoPriceBack) {
   ASSERT_NO_FATAL_FAILURE(send_bids_on_both_lines());
-  test_support::expect_failure("old-reset-under-wrong-clock", [&] { EXPECT_NE(get_local_fresh_bid(), 102); });
+  EXPECT_NE(get_local_fresh_bid(), 102);
 }
 
 // The reader's host lost its segment, and its wall clock is behind when the reader attaches to the next one.

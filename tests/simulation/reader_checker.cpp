@@ -268,11 +268,13 @@ void ReaderChecker::advance_sequence() {
 // Only a generation that the operator has started, and that the reader has not followed yet, lets it go back. So does
 // one that its host had, and lost with its segment, before the reader's next snapshot.
 void ReaderChecker::follow_generation(const FeedPosition& position) {
+  const std::uint64_t own_generation = truth_.epochs.at(epoch_).generation;
   const auto goes_back = [&](const Cursor& cursor) {
-    return truth_.feed.is_earlier(cursor, newest_fresh_cursor_.value_or(cursor));
+    const auto precedes = [&](const Cursor& other) { return truth_.feed.is_earlier(cursor, other); };
+    return precedes(newest_fresh_cursor_.value_or(cursor)) || std::ranges::any_of(candidates_, precedes);
   };
-  std::set generations{truth_.epochs.at(epoch_).generation};
-  if (!has_new_segment_ || std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
+  std::set generations{own_generation};
+  if (has_new_segment_ && std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
     generations.merge(unread_generations_);
   for (const std::uint64_t generation : generations) {
     if (!followed_generations_.insert(generation).second || !truth_.generations.contains(generation)) continue;

@@ -238,7 +238,8 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   }
   if (is_active()) return poll_active(now_ns);
   observe_segment(now_ns);
-  if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_) return poll_standby(now_ns);
+  if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_ && !is_replay_interrupted())
+    return poll_standby(now_ns);
   // An old segment keeps a publisher without any update from starting an epoch, so that must not wait for one.
   const FeedPosition& position = admission_.get_position();
   const bool is_awaiting_update =
@@ -319,14 +320,14 @@ void PublisherCore::reset_feed(std::int64_t now_ns) noexcept {
 // for. Either choice is safe, since its state is true; the wrong one costs a feed gap or another reset.
 void PublisherCore::follow_generation(std::int64_t now_ns) noexcept {
   const StreamState& segment = writer_.get_state();
-  if (first_epoch_counter_ == 0) first_epoch_counter_ = segment.epoch.counter;
+  if (first_epoch_counter_ == 0) first_epoch_counter_ = highest_epoch_.counter;
   highest_generation_ = std::max(highest_generation_, segment.feed_generation);
   const StateVersion own = admission_.get_version();
   if (highest_generation_ <= own.generation) [[likely]]
     return;
   const bool is_later_state = first_epoch_counter_ == 0 || first_epoch_counter_ >= highest_generation_;
   if (own.position.session_id != 0 && (!is_later_state || admission_.has_conflict()))
-    return admission_.reset(highest_generation_, now_ns);
+    return admission_.reset(highest_generation_, now_ns, true);
   // A standby stays in the generation of the stream that it can continue, whose publisher adopts the new one too.
   if (!is_active() && own.position.session_id != 0 && segment.is_in_session(own.position.session_id, own.generation))
     return;

@@ -148,7 +148,7 @@ class PublisherCore final : private FeedSink {
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;
   Epoch highest_epoch_ = writer_.get_state().epoch;  // At least that of the segment, and that of the receiver.
   std::uint64_t highest_generation_ = writer_.get_state().feed_generation;
-  std::uint64_t first_epoch_counter_ = highest_epoch_.counter;  // The first that its segment has had, or 0.
+  std::uint64_t first_epoch_counter_ = highest_epoch_.counter;  // The first that it has known, or 0.
   bool is_replay_;
   std::optional<std::uint64_t> replay_generation_;     // The highest in which another host has reported a replay.
   std::pair<Epoch, std::uint64_t> observed_sequence_;  // The segment's, since observation_ns_.

@@ -199,10 +199,11 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   if (call.feed_time_ns == kNoFeedTime && !counts_from_arrival(call.session_start_ns)) {
-    // Its delay has no bound, so it shows only that the feed is alive. A standby that has every message of the stream
-    // is not late, however old the last one was.
+    // Its delay has no bound, so it shows only that the feed is alive. A standby that has every message of a timely
+    // stream is not late, however old the last one was.
     times_.arrival_ns = std::max(times_.arrival_ns, std::min(call.arrival_time_ns, now_ns));
-    if ((stream_.flags & kOriginFlag) == 0 && is_confirmed_by_stream(position)) excess_delay_ns_ = 0;
+    if ((stream_.flags & kOriginFlag) == 0 && stream_.feed_mark.is_late == 0 && is_confirmed_by_stream(position))
+      excess_delay_ns_ = 0;
   } else if (call.feed_time_ns == kNoFeedTime || call.feed_time_ns >= heartbeat_time_ns_) {  // No slower line's copy.
     heartbeat_time_ns_ = std::max(heartbeat_time_ns_, call.feed_time_ns);
     measure_times(call, now_ns);
@@ -265,7 +266,8 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
   }
 }
 
-void FeedAdmission::reset(std::uint64_t generation, std::int64_t now_ns) noexcept {
+void FeedAdmission::reset(std::uint64_t generation, std::int64_t now_ns, bool is_adopted) noexcept {
+  repeat_time_ns_ = is_adopted && !has_conflict() ? newest_.feed_time_ns : -1;
   generation_ = generation;
   ++reset_count_;
   reset_ns_ = now_ns;
@@ -315,7 +317,9 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   const FeedPosition first{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
   const bool is_private = is_private_session(first.session_id);
   if (first.session_id != position_.session_id) [[unlikely]] {
-    if (call.arrival_time_ns < reset_ns_ && !is_private) return PublishResult::kOutOfSequence;
+    const bool is_repeat = call.feed_time_ns <= repeat_time_ns_ && is_earlier(first, position_before_reset_) &&
+                           first.session_id == position_before_reset_.session_id;
+    if ((call.arrival_time_ns < reset_ns_ || is_repeat) && !is_private) return PublishResult::kOutOfSequence;
     const FeedPosition end{first.session_id, end_sequence};
     if (is_earlier(end, position_) || (!is_empty(end) && !is_stream_in(first.session_id) &&
                                        !StateVersion{generation_, end}.may_replace(stream_.get_version()))) {

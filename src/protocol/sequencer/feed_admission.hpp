@@ -34,8 +34,9 @@ class FeedAdmission {
   void add_clock_sample(const SourceClockSample& sample) noexcept { source_clock_.add_sample(sample); }
   // Keeps the session, in a higher generation.
   void adopt_generation(std::uint64_t generation) noexcept { generation_ = generation; }
-  // Forgets the session. Messages that arrived before now_ns count no more.
-  void reset(std::uint64_t generation, std::int64_t now_ns) noexcept;
+  // Forgets the session. Messages that arrived before now_ns count no more. Nor do repeats if is_adopted, since another
+  // host's reset can be older than they are.
+  void reset(std::uint64_t generation, std::int64_t now_ns, bool is_adopted = false) noexcept;
   // By 1 ns. Returns the new time.
   std::int64_t increment_origin_time() noexcept {
     return times_.origin_ns = std::max(times_.origin_ns, kUnboundedOriginNs) + 1;
@@ -108,6 +109,7 @@ class FeedAdmission {
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   FeedPosition position_before_reset_;
+  std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
   std::int64_t reset_ns_ = kNoTimeNs;
   std::array<Update, 64> copies_;  // Scratch space of publish_invalid_run.
