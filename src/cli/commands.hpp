@@ -12,6 +12,7 @@ void add_top_command(CLI::App& app);
 void add_events_command(CLI::App& app);
 void add_metrics_command(CLI::App& app);
 void add_targets_command(CLI::App& app);
+void add_key_command(CLI::App& app);
 void add_feed_command(CLI::App& app);
 void add_record_command(CLI::App& app);
 void add_convert_command(CLI::App& app);

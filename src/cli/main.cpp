@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_top_command(app);
   add_events_command(app);
   add_doctor_command(app);
+  add_key_command(app);
   add_handover_command(app);
   add_reset_feed_command(app);
   add_metrics_command(app);

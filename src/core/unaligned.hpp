@@ -16,4 +16,10 @@ requires std::is_trivially_copyable_v<Value>
   return value;
 }
 
+template <typename Value>
+requires std::is_trivially_copyable_v<Value>
+inline void write_unaligned(std::span<std::byte> bytes, std::size_t offset, const Value& value) noexcept {
+  std::memcpy(bytes.data() + offset, &value, sizeof(value));
+}
+
 }  // namespace furlong

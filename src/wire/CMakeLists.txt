@@ -15,3 +15,6 @@ if(CMAKE_SYSTEM_PROCESSOR MATCHES "x86_64|AMD64")
   set_source_files_properties(packed/row_codec_avx2.cpp PROPERTIES COMPILE_OPTIONS -mavx2)
   set_source_files_properties(packed/row_codec_avx512.cpp PROPERTIES COMPILE_OPTIONS "-mavx512dq;-mavx512vl")
 endif()
+
+find_package(OpenSSL 3 REQUIRED COMPONENTS Crypto)
+target_link_libraries(furlong_wire PRIVATE OpenSSL::Crypto)

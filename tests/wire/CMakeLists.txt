@@ -1,1 +1,2 @@
-furlong_add_test(wire furlong::feed DETERMINISTIC)
+find_package(OpenSSL REQUIRED COMPONENTS Crypto)
+furlong_add_test(wire furlong::feed OpenSSL::Crypto DETERMINISTIC)
