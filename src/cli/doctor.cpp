@@ -58,6 +58,7 @@ void run_doctor(const DoctorOptions& options) {
       run_check("feed", [&] { return check_feed(config.feed, cluster, host); }),
       run_check("paths", [&] { return check_paths(cluster, host); }),
       run_check("wire format", [&] { return check_wire_format(cluster, host); }),
+      run_check("authentication", [&] { return check_authentication(config, host); }),
       run_check("clock source", check_clock_source),
       run_check("clock offset", [&] { return check_clock_offset(cluster, host); }),
       run_check("CPU isolation", [&] { return check_cpu_isolation(host); }),

@@ -4,7 +4,7 @@
 #include <fstream>
 #include <string>
 
-#include "feed/feed_config.hpp"
+#include "config/config.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {
@@ -32,6 +32,7 @@ struct Finding {
 [[nodiscard]] Finding check_paths(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_authentication(const Config& config, const HostConfig& host);
 [[nodiscard]] Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_feed_sockets(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host);
 // Joins the feed's lines and listens briefly.

@@ -8,7 +8,9 @@
 
 #include "cli/doctor_checks.hpp"
 #include "config/config.hpp"
+#include "config/config_authentication.hpp"
 #include "config/config_values.hpp"
+#include "config/key_file.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
 #include "node/host_sockets.hpp"
@@ -51,6 +53,20 @@ const HostConfig* listen_for_publisher(const ClusterConfig& cluster, UdpSocket& 
     if (get_time_ns() >= deadline_ns) break;
   }
   return nullptr;
+}
+
+// A fault that has ended stays in the counters, so only an increase is an error.
+std::optional<ProcessStatistics> find_rising_counter(const ClusterConfig& cluster, const HostConfig& host,
+                                                     Counter counter) {
+  const auto get_count = [&](const ProcessStatistics& process) { return (*process.counters)[counter].get(); };
+  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  if (std::ranges::all_of(processes, [&](const auto& process) { return get_count(process) == 0; })) return std::nullopt;
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  for (ProcessStatistics& process : read_statistics(host.directory, cluster.stream)) {
+    const auto earlier = std::ranges::find(processes, process.id, &ProcessStatistics::id);
+    if (earlier != processes.end() && get_count(*earlier) != get_count(process)) return std::move(process);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -146,25 +162,34 @@ Finding check_paths(const ClusterConfig& cluster, const HostConfig& host) {
           "repair the path's interface, its network or the daemon at its other end; it is then used again by itself"};
 }
 
-// A mismatch that ended with an upgrade stays in the counters, so only an increase is an error.
 Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host) {
-  const auto get_mismatch_count = [](const ProcessStatistics& process) {
-    return (*process.counters)[Counter::kDatagramsOtherWireFormat].get();
-  };
   if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
-  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
-  if (find_writer(processes) == nullptr)
+  if (find_writer(read_statistics(host.directory, cluster.stream)) == nullptr)
     return {kSkipped, "no publisher or receiver of this version is running on the host"};
-  if (std::ranges::any_of(processes, [&](const auto& process) { return get_mismatch_count(process) != 0; })) {
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-    for (const ProcessStatistics& process : read_statistics(host.directory, cluster.stream)) {
-      const auto earlier = std::ranges::find(processes, process.id, &ProcessStatistics::id);
-      if (earlier == processes.end() || get_mismatch_count(*earlier) == get_mismatch_count(process)) continue;
-      return {kError, describe_wire_format_mismatch(cluster, *process.counters),
-              "install the same release on both hosts, and restart their daemons"};
-    }
+  if (const auto process = find_rising_counter(cluster, host, Counter::kDatagramsOtherWireFormat)) {
+    return {kError, describe_wire_format_mismatch(cluster, *process->counters),
+            "install the same release on both hosts, and restart their daemons"};
   }
   return {kOk, fmt::format("version={} {}", get_version(), describe_formats())};
+}
+
+Finding check_authentication(const Config& config, const HostConfig& host) {
+  const ClusterConfig& cluster = config.cluster;
+  const bool has_live_feed = host.is_publisher && config.feed.source == FeedSourceKind::kUdp;
+  try {
+    check_keys(cluster, has_live_feed);
+  } catch (const KeyAccessError& error) {
+    return {kSkipped, error.what(), "run this as the daemons' user"};
+  } catch (const ConfigError& error) {
+    return {kError, error.what()};
+  }
+  if (!is_statistics_access_denied(host.directory, cluster.stream) &&
+      find_rising_counter(cluster, host, Counter::kDatagramsUnauthenticated)) {
+    return {kError, "datagrams_unauthenticated is rising", "give every host the same network.key_file, and reload"};
+  }
+  const auto describe_keys = [](const auto& keys) { return keys ? "key" : "none"; };
+  return {kOk, fmt::format("cluster={}{}{}", describe_keys(cluster.keys), has_live_feed ? " feed=" : "",
+                           has_live_feed ? describe_keys(cluster.feed_keys) : "")};
 }
 
 Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host) {

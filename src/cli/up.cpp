@@ -9,6 +9,7 @@
 #include "cli/duration_option.hpp"
 #include "cli/supervisor.hpp"
 #include "config/config.hpp"
+#include "config/config_authentication.hpp"
 #include "config/host_list.hpp"
 #include "node/logging.hpp"
 #include "node/metrics.hpp"
@@ -131,6 +132,7 @@ void run_up(const UpOptions& options) {
   configure_daemon_logging("up");
   const Config config = load_config(options.config_path);
   std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
+  check_keys(config.cluster, false);
   std::vector<std::string> created_directories;
   for (const HostConfig& host : hosts) {
     if (!std::filesystem::exists(host.directory)) created_directories.push_back(host.directory);

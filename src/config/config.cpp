@@ -7,6 +7,7 @@
 #include <memory>
 #include <system_error>
 
+#include "config/config_authentication.hpp"
 #include "config/config_feed.hpp"
 #include "config/config_hosts.hpp"
 #include "config/config_table.hpp"
@@ -144,9 +145,10 @@ Config parse_config(std::string_view text, const std::string& path) {
   root.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
   root.read_string("segment_group", cluster.segment_group);
   ConfigTable network_table = root.get_table("network");
+  const AuthenticationConfig authentication = read_authentication(network_table);
   read_network(network_table, cluster);
   if (cluster.get_max_datagram_size() <
-      sizeof(ChunkHeader) + kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue)) {
+      kFixedSize<ChunkHeader> + kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue)) {
     root.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
   }
   read_recovery(root.get_table("recovery"), cluster);
@@ -154,6 +156,7 @@ Config parse_config(std::string_view text, const std::string& path) {
   ConfigTable feed_table = root.get_table("feed");
   read_feed_clock(feed_table, cluster);
   const std::size_t shared_key_count = feed_table.count_read_keys();  // A linked handler's file has only these.
+  const AuthenticationConfig feed_authentication = read_authentication(feed_table);
   config.has_feed_table =
       root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
@@ -176,6 +179,7 @@ Config parse_config(std::string_view text, const std::string& path) {
                       R"(times; for a standby, set feed.source = "udp" and send it with `furlong feed`)");
   }
   validate_mirror(network_table, config.cluster);
+  set_key_stores(authentication, feed_authentication, config);
   return config;
 }
 

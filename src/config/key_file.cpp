@@ -12,7 +12,6 @@
 #include <sstream>
 #include <system_error>
 
-#include "config/config.hpp"
 #include "os/mapping.hpp"
 
 namespace furlong {
@@ -53,15 +52,18 @@ std::vector<SecretKey> read_key_file(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   std::string text(kMaxFileSize + 1, '\0');
   struct stat status {};
-  const ssize_t size = file.is_open() && fstat(file.get(), &status) == 0 ? read(file.get(), text.data(), text.size()) : -1;
+  const ssize_t size =
+      file.is_open() && fstat(file.get(), &status) == 0 ? read(file.get(), text.data(), text.size()) : -1;
   if (size < 0) {
     const int error = errno;
-    throw ConfigError(fmt::format("{}: cannot read the key file: {}{}", path, std::generic_category().message(error),
-                                  error == ENOENT ? "; copy the cluster's, or make one with `furlong key create`" : ""));
+    const std::string message =
+        fmt::format("{}: cannot read the key file: {}", path, std::generic_category().message(error));
+    if (error == EACCES) throw KeyAccessError(message);
+    throw ConfigError(message + (error == ENOENT ? "; copy the cluster's, or make one with `furlong key create`" : ""));
   }
   if ((status.st_mode & S_IRWXO) != 0) {
-    throw ConfigError(fmt::format("{}: every user has access to the key file, with mode={:04o}; run `chmod o= {}`", path,
-                                  status.st_mode & ALLPERMS, path));
+    throw ConfigError(fmt::format("{}: every user has access to the key file, with mode={:04o}; run `chmod o= {}`",
+                                  path, status.st_mode & ALLPERMS, path));
   }
   text.resize(static_cast<std::size_t>(size));
   std::vector<SecretKey> keys;
@@ -79,7 +81,8 @@ std::vector<SecretKey> read_key_file(const std::string& path) {
 }
 
 void create_key_file(const std::string& path, const std::vector<SecretKey>& keys) {
-  write_key_file(path, keys, [&](int /*descriptor*/, const char* new_path) { return link(new_path, path.c_str()) == 0; });
+  write_key_file(path, keys,
+                 [&](int /*descriptor*/, const char* new_path) { return link(new_path, path.c_str()) == 0; });
 }
 
 void replace_key_file(const std::string& path, const std::vector<SecretKey>& keys) {

@@ -3,12 +3,19 @@
 #include <string>
 #include <vector>
 
+#include "config/config.hpp"
 #include "wire/key_store.hpp"
 
 // A key file has one key a line, as 64 hexadecimal digits. The first is used for sending, and all are accepted.
 namespace furlong {
 
 inline constexpr std::size_t kMaxKeyCount = 4;
+
+// This user may not read the file.
+class KeyAccessError : public ConfigError {
+ public:
+  using ConfigError::ConfigError;
+};
 
 // Returns 1 to kMaxKeyCount keys. Throws ConfigError, also if every user has access to the file. No message has a key.
 [[nodiscard]] std::vector<SecretKey> read_key_file(const std::string& path);

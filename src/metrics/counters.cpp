@@ -111,6 +111,14 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kStandbyReadiness, "standby_readiness", "Why a takeover would not continue the stream, or 0", kGauge, kPublisher},
     {kFeedClockDisagreements, "feed_clock_disagreements",
      "Feed times that were ahead of the bound of the source's clock", kTotal, kPublisher},
+    {kDatagramsUnauthenticated, "datagrams_unauthenticated", "Datagrams dropped for another key than this host's",
+     kTotal, kDaemons},
+    {kDatagramsReplayed, "datagrams_replayed", "Control messages dropped as repeated or meant for another host", kTotal,
+     kDaemons},
+    {kDatagramsUnsupported, "datagrams_unsupported", "Datagrams ignored for a type or required flag of a later release",
+     kTotal, kDaemons},
+    {kDatagramsWithUnknownFlags, "datagrams_with_unknown_flags", "Datagrams accepted with a flag of a later release",
+     kTotal, kDaemons},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -111,6 +111,11 @@ enum class Counter : std::uint8_t {
   kFeedExcessDelayNs,
   kStandbyReadiness,
   kFeedClockDisagreements,
+  // Any process with a socket
+  kDatagramsUnauthenticated,
+  kDatagramsReplayed,
+  kDatagramsUnsupported,
+  kDatagramsWithUnknownFlags,
 };
 
 struct CounterDescription {

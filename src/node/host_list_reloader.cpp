@@ -6,6 +6,7 @@
 
 #include "config/host_list.hpp"
 #include "os/logger.hpp"
+#include "wire/key_store.hpp"
 
 namespace furlong {
 
@@ -39,6 +40,11 @@ void HostListReloader::reload_file() {
   if (has_fixed_publishers_) require_same_publishers(config_, reloaded);
   if (host_.is_recovery && std::ranges::count(reloaded.hosts, host_.address, &HostConfig::address) == 0) {
     throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host_.name));
+  }
+  if ((config_.keys == nullptr) != (reloaded.keys == nullptr))
+    throw ConfigError("authentication was turned on or off, which needs a restart of every daemon");
+  for (const std::shared_ptr<KeyStore>& keys : {config_.keys, config_.feed_keys}) {
+    if (keys) keys->reload_keys();
   }
   const auto get_roles = [](const HostConfig& host) {
     return std::tuple(host.is_removed, host.is_publisher, host.is_recovery);

@@ -63,6 +63,9 @@ constexpr auto kLogRules = std::to_array<LogRule>({
      "publisher's value, and user_kind_count too"},
     {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream"},
     {kDatagramsOtherWireFormat, spdlog::level::err, kErrorIntervalNs, "dropped datagrams of another release"},
+    {kDatagramsUnauthenticated, spdlog::level::err, kErrorIntervalNs,
+     "dropped datagrams that this host's key does not authenticate; give every host the same network.key_file, or "
+     "none"},
     {kDatagramsUnconfigured, kWarning, kErrorIntervalNs, "dropped datagrams from an unconfigured source"},
     {kSegmentationFailures, kWarning, kErrorIntervalNs,
      "UDP_SEGMENT failed, so batches were sent as separate datagrams"},

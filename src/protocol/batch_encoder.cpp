@@ -2,30 +2,21 @@
 
 #include <utility>
 
-#include "core/stream_name.hpp"
-
 namespace furlong {
 namespace {
 
 constexpr std::uint32_t kMaxRelativeId = (1U << 24U) - 2;  // Of a StateCodec.
 
-std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
-  return std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size);
-}
-
 }  // namespace
 
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
-    : updates_per_datagram_((config.get_max_datagram_size() - sizeof(DataHeader)) / kWireRecordSize),
-      data_datagram_size_(sizeof(DataHeader) + updates_per_datagram_ * kWireRecordSize),
-      chunk_datagram_size_(config.get_max_datagram_size()),
-      max_data_batch_size_(get_max_datagram_count(data_datagram_size_) * data_datagram_size_),
-      data_header_{{.stream_id = get_stream_id(config.stream)}},
-      buffer_(kMaxBytesPerSend + kCodecSlackCount * kWireRecordSize),
-      extensions_(data_datagram_size_) {}
+    : datagram_size_(config.get_max_datagram_size()),
+      buffer_(get_max_datagram_count(datagram_size_) * datagram_size_),
+      envelope_writer_({config.stream, config.keys}) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
-  return get_max_datagram_count(data_datagram_size_) * updates_per_datagram_ - 1;
+  const std::size_t rows_size = datagram_size_ - sizeof(DataHeader) - sizeof(RowLayout);
+  return get_max_datagram_count(datagram_size_) * (rows_size / (kMaxCompactRowSize + 1));
 }
 
 void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_t publisher_address,
@@ -36,58 +27,41 @@ void BatchEncoder::begin_data(MessageType type, const Epoch& epoch, std::uint32_
   data_header_.header.epoch = epoch;
   data_header_.publisher_address = publisher_address;
   size_ = 0;
-  datagram_end_ = 0;
-  extensions_size_ = 0;
+  has_open_datagram_ = false;
 }
 
 std::size_t BatchEncoder::add_updates(std::span<const RecordLine> updates) noexcept {
-  std::size_t index = 0;
-  while (index != updates.size() && !is_full()) {
-    if (get_free_size() == 0) {
-      end_datagram();
-      const Record& first = updates[index];
-      // A refresh carries the time of an old event, from which the next updates would be too far.
-      if ((first.update.flags & kRefreshFlag) == 0) data_header_.base.source_time_ns = first.update.source_time_ns;
-      begin_datagram(first.sequence, first.origin_time_ns);
-    }
-    // The last record of a batch is never used, so an extended one fits whenever the batch is not full.
-    const std::size_t free_count = get_free_size() / kWireRecordSize;
-    const std::size_t max_count =
-        std::min(updates.size() - index, free_count - (datagram_end_ == max_data_batch_size_ ? 1 : 0));
-    const EncodeSummary summary =
-        encode_records(updates.subspan(index, max_count), data_header_.base,
-                       {&buffer_[size_], extensions_.data(), extensions_size_ / kWireRecordSize, free_count});
-    size_ += summary.update_count * kWireRecordSize;
-    extensions_size_ += summary.extension_count * kWireRecordSize;
-    index += summary.update_count;
-    if (summary.update_count == 0) {
-      // An extended record does not fit, and segmentation needs datagrams of one size.
-      std::memset(&extensions_[extensions_size_], 0, kWireRecordSize);
-      extensions_size_ += kWireRecordSize;
-    }
+  std::size_t count = has_open_datagram_ ? frame_encoder_.add_updates(updates) : 0;
+  while (count != updates.size() && !is_full()) {
+    end_datagram(true);  // Segmentation needs datagrams of one size.
+    const Record& first = updates[count];
+    begin_datagram(first.sequence, {first.origin_time_ns, first.update.source_time_ns});
+    count += frame_encoder_.add_updates(updates.subspan(count));
   }
-  return index;
+  return count;
 }
 
 DatagramBatch BatchEncoder::finish_data() noexcept {
-  end_datagram();
-  return finish(data_datagram_size_);
+  end_datagram(false);
+  return get_batch();
 }
 
-void BatchEncoder::end_datagram() noexcept {
-  if (datagram_end_ == 0) return;
-  const std::size_t offset = std::exchange(datagram_end_, 0) - data_datagram_size_;
-  const auto update_count = static_cast<std::uint16_t>((size_ - offset - sizeof(DataHeader)) / kWireRecordSize);
-  std::memcpy(buffer_.data() + offset + offsetof(DataHeader, update_count), &update_count, sizeof(update_count));
-  append_bytes(std::span(extensions_).first(std::exchange(extensions_size_, 0)));
-}
-
-void BatchEncoder::begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept {
+void BatchEncoder::begin_datagram(std::uint64_t first_sequence, const FrameTimes& times) noexcept {
   data_header_.first_sequence = first_sequence;
-  data_header_.base.origin_time_ns = origin_time_ns;
-  SenderDelay::from_ns(send_time_ns_ - origin_time_ns).write_to(data_header_.feed_flags);
-  datagram_end_ = size_ + data_datagram_size_;
-  append_bytes(std::as_bytes(std::span(&data_header_, 1)));
+  data_header_.base = times;
+  SenderDelay::from_ns(send_time_ns_ - times.origin_time_ns).write_to(data_header_.feed_flags);
+  frame_encoder_.begin_frame(std::span(buffer_).subspan(size_, datagram_size_).subspan(sizeof(DataHeader)), times);
+  has_open_datagram_ = true;
+}
+
+void BatchEncoder::end_datagram(bool should_pad) noexcept {
+  if (!std::exchange(has_open_datagram_, false)) return;
+  const auto datagram = std::span(buffer_).subspan(size_, sizeof(DataHeader) + frame_encoder_.finish_frame(should_pad));
+  write_unaligned(datagram, 0, data_header_);
+  write_unaligned(datagram, offsetof(DataHeader, update_count),
+                  static_cast<std::uint16_t>(frame_encoder_.get_update_count()));
+  envelope_writer_.seal_datagram(datagram, sizeof(DataHeader));
+  size_ += datagram.size();
 }
 
 void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
@@ -99,15 +73,13 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
                                           const Range& ids, std::uint64_t base_sequence, std::uint64_t table_checksum,
                                           const detail::UserValueTable& user_values) noexcept {
   size_ = 0;
-  ChunkHeader chunk{
-      {.type = MessageType::kSnapshotChunk, .stream_id = data_header_.header.stream_id, .epoch = position.epoch},
-      position};
+  has_open_datagram_ = false;
+  ChunkHeader chunk{{.type = MessageType::kSnapshotChunk, .epoch = position.epoch}, position};
   chunk.base_sequence = base_sequence;
   chunk.table_checksum = table_checksum;
   const auto end_id = static_cast<std::uint32_t>(ids.end);
-  const std::size_t max_size = get_max_datagram_count(chunk_datagram_size_) * chunk_datagram_size_;
-  for (auto instrument_id = static_cast<std::uint32_t>(ids.begin); instrument_id < end_id && size_ < max_size;) {
-    const std::size_t chunk_offset = std::exchange(size_, size_ + sizeof(chunk));
+  for (auto instrument_id = static_cast<std::uint32_t>(ids.begin); instrument_id < end_id && size_ < buffer_.size();) {
+    const std::size_t chunk_offset = std::exchange(size_, size_ + kFixedSize<ChunkHeader>);
     chunk.first_instrument_id = instrument_id;
     for (StateCodec codec; instrument_id < end_id; ++instrument_id) {
       if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
@@ -115,7 +87,7 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
       std::array<std::byte, kMaxEncodedStateSize> entry_bytes{};
       const std::uint32_t relative_id = instrument_id - chunk.first_instrument_id;
       const std::size_t entry_size = codec.encode_state(relative_id, entries[instrument_id], entry_bytes);
-      const std::size_t free_size = chunk_offset + chunk_datagram_size_ - size_;
+      const std::size_t free_size = chunk_offset + datagram_size_ - size_;
       if (relative_id > kMaxRelativeId || free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
         std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, std::byte{});
         break;
@@ -127,17 +99,11 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
       });
     }
     chunk.end_instrument_id = instrument_id;
-    std::memcpy(buffer_.data() + chunk_offset, &chunk, sizeof(chunk));
+    const std::span<std::byte> datagram = std::span(buffer_).first(size_).subspan(chunk_offset);
+    write_unaligned(datagram, 0, encode_fixed_part(chunk));
+    envelope_writer_.seal_datagram(datagram, kFixedSize<ChunkHeader>);
   }
-  return finish(chunk_datagram_size_);
-}
-
-DatagramBatch BatchEncoder::finish(std::size_t datagram_size) noexcept {
-  const std::span<std::byte> bytes = std::span(buffer_).first(size_);
-  for (std::size_t offset = 0; offset < size_; offset += datagram_size) {
-    write_checksum(bytes.subspan(offset, std::min(datagram_size, size_ - offset)));
-  }
-  return {bytes, datagram_size};
+  return get_batch();
 }
 
 }  // namespace furlong

@@ -10,6 +10,7 @@ namespace furlong {
 // Builds the datagrams of one send call. A result is valid until the next begin_data or encode_ call.
 class BatchEncoder {
  public:
+  // Throws what the KeyStore throws.
   explicit BatchEncoder(const ClusterConfig& config);
 
   // send_time_ns is on the clock of the origin times.
@@ -24,11 +25,11 @@ class BatchEncoder {
   }
   // Instead of any update.
   void add_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept {
-    begin_datagram(next_sequence, origin_time_ns);
+    begin_datagram(next_sequence, {origin_time_ns});
   }
-  [[nodiscard]] bool is_empty() const noexcept { return size_ == 0; }
+  [[nodiscard]] bool is_empty() const noexcept { return size_ == 0 && !has_open_datagram_; }
   [[nodiscard]] bool is_full() const noexcept {
-    return size_ + extensions_size_ + 2 * kWireRecordSize > max_data_batch_size_;  // No room for an extended record.
+    return has_open_datagram_ && size_ + datagram_size_ == buffer_.size() && frame_encoder_.is_full();
   }
   [[nodiscard]] DatagramBatch finish_data() noexcept;
 
@@ -38,27 +39,23 @@ class BatchEncoder {
                                             std::uint64_t table_checksum = 0,
                                             const detail::UserValueTable& user_values = {}) noexcept;
 
-  // Of a batch without extended records.
+  // A batch holds this many compact rows of any values, and half as many extended ones.
   [[nodiscard]] std::size_t get_max_update_count() const noexcept;
 
  private:
-  void begin_datagram(std::uint64_t first_sequence, std::int64_t origin_time_ns) noexcept;
-  void end_datagram() noexcept;
-  [[nodiscard]] std::size_t get_free_size() const noexcept { return datagram_end_ - size_ - extensions_size_; }
+  void begin_datagram(std::uint64_t first_sequence, const FrameTimes& times) noexcept;
+  void end_datagram(bool should_pad) noexcept;
   void append_bytes(std::span<const std::byte> bytes) noexcept;
-  [[nodiscard]] DatagramBatch finish(std::size_t datagram_size) noexcept;
+  [[nodiscard]] DatagramBatch get_batch() const noexcept { return {std::span(buffer_).first(size_), datagram_size_}; }
 
-  std::size_t updates_per_datagram_;
-  std::size_t data_datagram_size_;
-  std::size_t chunk_datagram_size_;
-  std::size_t max_data_batch_size_;
+  std::size_t datagram_size_;
   DataHeader data_header_;
   std::int64_t send_time_ns_ = kNoTimeNs;
   std::vector<std::byte> buffer_;
-  std::size_t size_ = 0;
-  std::size_t datagram_end_ = 0;       // Of the open data datagram, or 0.
-  std::vector<std::byte> extensions_;  // Of the open data datagram.
-  std::size_t extensions_size_ = 0;
+  std::size_t size_ = 0;  // Without an open data datagram.
+  bool has_open_datagram_ = false;
+  EnvelopeWriter envelope_writer_;
+  FrameEncoder frame_encoder_;
 };
 
 }  // namespace furlong

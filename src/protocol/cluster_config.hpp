@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,8 @@
 #include "transport/transport.hpp"
 
 namespace furlong {
+
+class KeyStore;
 
 // Offsets from ClusterConfig::base_port. Every socket sends from the port on which it receives.
 enum class Port : std::uint8_t {
@@ -47,6 +50,11 @@ struct HostConfig {
   bool is_removed = false;           // By a reload. The entry stays, so that no index changes.
   std::uint32_t mirror_address = 0;  // Selects the interface of the mirror group. 0: that of `address`.
 };
+
+// Of one send call.
+[[nodiscard]] inline std::size_t get_max_datagram_count(std::size_t datagram_size) noexcept {
+  return std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / datagram_size);
+}
 
 // The settings that the protocol and its sockets depend on. All hosts share them.
 struct ClusterConfig {
@@ -86,6 +94,10 @@ struct ClusterConfig {
 
   std::int64_t takeover_timeout_ns = 50 * kMillisecondNs;
   std::uint64_t retained_feed_updates = 1U << 21U;  // A power of two.
+
+  // Null without authentication. Every copy of the configuration shares them, so a reload reaches every thread.
+  std::shared_ptr<KeyStore> keys;
+  std::shared_ptr<KeyStore> feed_keys;  // Of the live feed.
 
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
     return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "core/stream_name.hpp"
@@ -20,20 +21,29 @@ struct HostContext {
   DatagramSink& transport;
   Counters& counters;
   std::uint64_t random_seed;  // Different for each start of each process.
+  // Like the transport, it is shared by the context's copies, which one thread uses at a time.
+  std::shared_ptr<EnvelopeWriter> envelope_writer =
+      std::make_shared<EnvelopeWriter>(EnvelopeOptions{config.stream, config.keys});
 
   [[nodiscard]] const HostConfig& get_host() const noexcept { return config.hosts[host_index]; }
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t other_host_index, Port port) const noexcept {
     return config.get_endpoint(config.hosts[other_host_index].address, port);
   }
 
-  // Sends a fixed-size message. Each one is repeated by a timer, so a full buffer is treated as loss.
-  void send_message(const Endpoint& endpoint, auto message) const noexcept {
-    message.header.stream_id = get_stream_id(config.stream);
-    const std::span<std::byte> bytes = std::as_writable_bytes(std::span(&message, 1));
-    write_checksum(bytes);
+  // Sends a control message that any host may accept. Each one is repeated by a timer, so a full buffer is treated as
+  // loss.
+  template <typename Struct>
+  void send_message(const Endpoint& endpoint, Struct message) const noexcept {
+    message.route.source_address = get_host().address;
+    constexpr std::size_t kMinSize = std::is_same_v<Struct, StatusMessage> ? 0 : kMinRequestSize;
+    std::array<std::byte, std::max(kFixedSize<Struct>, kMinSize)> bytes{};
+    write_unaligned(bytes, 0, encode_fixed_part(message));
+    envelope_writer->seal_datagram(bytes, kFixedSize<Struct>);
     transport.send(endpoint, {bytes, bytes.size()});
   }
-  void send_message(std::uint32_t other_host_index, Port port, const auto& message) const noexcept {
+  // Only that host accepts it.
+  void send_message(std::uint32_t other_host_index, Port port, auto message) const noexcept {
+    message.route.destination_address = config.hosts[other_host_index].address;
     send_message(get_endpoint(other_host_index, port), message);
   }
 

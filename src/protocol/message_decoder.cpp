@@ -1,6 +1,5 @@
 #include "protocol/message_decoder.hpp"
 
-#include "core/stream_name.hpp"
 #include "furlong/feed_message.hpp"
 
 #include "segment/former_symbol.hpp"
@@ -29,8 +28,7 @@ bool is_valid_status(const StatusMessage& status) noexcept {
   }
   return status.highest_epoch.counter < kMaxSequence && is_valid_sequence(status.next_sequence) &&
          is_valid_time(status.origin_time_ns) && is_valid_time(status.probe_time_ns) &&
-         is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs &&
-         status.reason <= StatusReason::kQueued;
+         is_valid_time(status.publisher_time_ns) && status.bound_age_ns >= 0 && status.bound_age_ns < kMaxTimeNs;
 }
 
 bool is_valid_request(const RequestMessage& request) noexcept {
@@ -39,10 +37,37 @@ bool is_valid_request(const RequestMessage& request) noexcept {
                              [](const Range& range) { return !range.is_empty() && range.end <= kMaxSequence; });
 }
 
+// False for a type, a purpose or a reason that a later release has added.
+bool is_supported(MessageType type, std::span<const std::byte> datagram) noexcept {
+  if (type == MessageType::kProbe)
+    return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport;
+  if (type == MessageType::kStatus) return decode_fixed_part<StatusMessage>(datagram).reason <= StatusReason::kQueued;
+  return type >= MessageType::kLive && type <= MessageType::kSnapshotRequest;
+}
+
 }  // namespace
 
-MessageDecoder::MessageDecoder(const ClusterConfig& config, Counters& counters)
-    : config_(config), counters_(counters), stream_id_(get_stream_id(config.stream)) {
+Counter get_drop_counter(EnvelopeStatus status) noexcept {
+  switch (status) {
+    case EnvelopeStatus::kForeign:
+      return Counter::kDatagramsForeign;
+    case EnvelopeStatus::kOtherVersion:
+      return Counter::kDatagramsOtherWireFormat;
+    case EnvelopeStatus::kUnauthenticated:
+      return Counter::kDatagramsUnauthenticated;
+    case EnvelopeStatus::kUnsupported:
+      return Counter::kDatagramsUnsupported;
+    default:
+      return Counter::kDatagramsMalformed;
+  }
+}
+
+MessageDecoder::MessageDecoder(const ClusterConfig& config, std::uint32_t host_index, Counters& counters)
+    : config_(config),
+      counters_(counters),
+      own_address_(config.hosts.at(host_index).address),
+      envelope_reader_({config.stream, config.keys}),
+      replay_filter_(config.keys ? 4 * config.hosts.size() + 64 : 0) {
   index_hosts();
 }
 
@@ -65,30 +90,45 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
     return std::nullopt;
   };
   counters_[Counter::kDatagramsReceived].add();
-  if (datagram.size() < sizeof(WireHeader)) return drop(Counter::kDatagramsMalformed);
+  if (!verify_envelope(datagram, source)) return std::nullopt;
   const auto header = read_unaligned<WireHeader>(datagram);
-  if (header.magic != kWireMagic || header.stream_id != stream_id_) {
-    return drop(Counter::kDatagramsForeign);
-  }
-  // Every format has the same header and checksum.
-  if (header.format_version != kWireFormatVersion && header.checksum == compute_checksum(datagram)) [[unlikely]] {
-    counters_[Counter::kOtherWireFormat].set(header.format_version);
-    counters_[Counter::kOtherWireFormatAddress].set(source.address);
-    return drop(Counter::kDatagramsOtherWireFormat);
-  }
+  if (!is_supported(header.type, datagram)) return drop(Counter::kDatagramsUnsupported);
+  if (!parse_body(header, datagram)) return drop(Counter::kDatagramsMalformed);
   if (host_list_version_ != config_.host_list_version) [[unlikely]]
     index_hosts();
-  if (header.checksum != compute_checksum(datagram) || !parse_body(header, datagram)) {
-    return drop(Counter::kDatagramsMalformed);
-  }
   const auto host = std::ranges::lower_bound(addresses_, source.address, {}, &HostAddress::address);
   if (host == addresses_.end() || host->address != source.address ||
       !is_permitted(header.type, config_.hosts[host->host_index], source)) {
     return drop(Counter::kDatagramsUnconfigured);
   }
+  if (is_replayed(header, datagram, config_.hosts[host->host_index])) return drop(Counter::kDatagramsReplayed);
+  if (header.flags != 0) [[unlikely]]
+    counters_[Counter::kDatagramsWithUnknownFlags].add();
   return Message{header.type,      header.epoch,
                  host->host_index, source == config_.get_endpoint(source.address, Port::kRecovery),
                  datagram,         {updates_.get_data(), update_count_}};
+}
+
+bool MessageDecoder::verify_envelope(std::span<const std::byte> datagram, const Endpoint& source) noexcept {
+  const EnvelopeStatus status = envelope_reader_.verify_datagram(datagram);
+  if (status == EnvelopeStatus::kValid) [[likely]]
+    return true;
+  if (status == EnvelopeStatus::kOtherVersion) {
+    counters_[Counter::kOtherWireFormat].set(get_format_version(datagram));
+    counters_[Counter::kOtherWireFormatAddress].set(source.address);
+  }
+  counters_[get_drop_counter(status)].add();
+  return false;
+}
+
+// Updates and chunks are exempt: their epoch and sequences determine them, and their origin times are their age.
+bool MessageDecoder::is_replayed(const WireHeader& header, std::span<const std::byte> datagram,
+                                 const HostConfig& source_host) noexcept {
+  if (header.key_id == 0 || header.type <= MessageType::kSnapshotChunk) return false;
+  const Route route = decode_fixed_part<ProbeMessage>(datagram).route;  // Every control message starts alike.
+  return route.source_address != source_host.address ||
+         (route.destination_address != 0 && route.destination_address != own_address_) ||
+         !replay_filter_.accept_counter(header.run_id, header.counter);
 }
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
@@ -108,8 +148,9 @@ bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, cons
     case MessageType::kRepairRequest:
     case MessageType::kSnapshotRequest:
       return is_from(Port::kWriter);
+    default:
+      return false;
   }
-  return false;
 }
 
 bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept {
@@ -123,19 +164,20 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
       return has_epoch && decode_data(datagram);
     case MessageType::kSnapshotChunk:
       return has_epoch && is_valid_chunk(datagram);
-    case MessageType::kProbe:
-      return datagram.size() == sizeof(ProbeMessage) &&
-             read_unaligned<ProbeMessage>(datagram).feed_generation < kMaxSequence &&
-             read_unaligned<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport &&
-             is_valid_time(read_unaligned<ProbeMessage>(datagram).send_time_ns);
+    case MessageType::kProbe: {
+      const auto probe = decode_fixed_part<ProbeMessage>(datagram);
+      return datagram.size() >= kMinRequestSize && probe.feed_generation < kMaxSequence &&
+             is_valid_time(probe.send_time_ns);
+    }
     case MessageType::kStatus:
-      return datagram.size() == sizeof(StatusMessage) && is_valid_status(read_unaligned<StatusMessage>(datagram));
+      return is_valid_status(decode_fixed_part<StatusMessage>(datagram));
     case MessageType::kRepairRequest:
     case MessageType::kSnapshotRequest:
-      return has_epoch && datagram.size() == sizeof(RequestMessage) &&
-             is_valid_request(read_unaligned<RequestMessage>(datagram));
+      return has_epoch && datagram.size() >= kMinRequestSize &&
+             is_valid_request(decode_fixed_part<RequestMessage>(datagram));
+    default:
+      return false;
   }
-  return false;
 }
 
 // With a correct checksum, an id over the limit means that the sender has another configuration.
@@ -151,32 +193,18 @@ inline bool MessageDecoder::check_user_kinds(std::uint32_t user_kinds) const noe
 }
 
 bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
-  if (datagram.size() < sizeof(DataHeader) || (datagram.size() - sizeof(DataHeader)) % kWireRecordSize != 0) {
-    return false;
-  }
-  const auto header = read_unaligned<DataHeader>(datagram);
-  const std::span<const std::byte> body = datagram.subspan(sizeof(DataHeader));
-  if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.base.origin_time_ns) ||
-      header.update_count > std::min(body.size() / kWireRecordSize, kMaxUpdateCount)) {
-    return false;
-  }
-  const std::span<const std::byte> extensions = body.subspan(header.update_count * kWireRecordSize);
-  for (std::size_t first = 0; first < header.update_count; first += kMaxCodecCount) {
-    const std::size_t count = std::min(header.update_count - first, kMaxCodecCount);
-    const auto summary = decode_compact(body.subspan(first * kWireRecordSize, count * kWireRecordSize), header.base,
-                                        config_.max_instruments, &updates_[first]);
-    if (summary.has_id_over_limit) return check_instrument_id(config_.max_instruments);
-    for (std::uint64_t bits = summary.extended_bits; bits != 0; bits &= bits - 1) {
-      const std::size_t index = first + std::countr_zero(bits);
-      Update& update = updates_[index].update;
-      if (!decode_extended(&body[index * kWireRecordSize], extensions, header.base, update) ||
-          !check_instrument_id(update.instrument_id) ||
-          (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade &&
-           update.kind != UpdateKind::kFeedGap &&
-           (validate_update(update, config_.max_instruments) != PublishResult::kAccepted ||
-            (is_user_kind(update.kind) && !check_user_kinds(1U << get_user_kind_index(update.kind)))))) {
-        return false;
-      }
+  const auto header = decode_fixed_part<DataHeader>(datagram);
+  if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.base.origin_time_ns)) return false;
+  const FrameStatus status = frame_decoder_.decode_frame(get_payload(datagram), header.update_count, header.base,
+                                                         config_.max_instruments, &updates_[0]);
+  if (status == FrameStatus::kMalformed) return false;
+  if (status == FrameStatus::kIdOverLimit) return check_instrument_id(config_.max_instruments);
+  for (std::size_t index = 0; index < header.update_count && status == FrameStatus::kExtended; ++index) {
+    const Update& update = updates_[index].update;
+    if (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade && update.kind != UpdateKind::kFeedGap &&
+        (validate_update(update, config_.max_instruments) != PublishResult::kAccepted ||
+         (is_user_kind(update.kind) && !check_user_kinds(1U << get_user_kind_index(update.kind))))) {
+      return false;
     }
   }
   update_count_ = header.update_count;
@@ -184,8 +212,7 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
 }
 
 bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const noexcept {
-  if (datagram.size() < sizeof(ChunkHeader)) return false;
-  const auto chunk = read_unaligned<ChunkHeader>(datagram);
+  const auto chunk = decode_fixed_part<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
   if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
       !is_valid_time(position.origin_time_ns) || position.feed_generation >= kMaxSequence ||

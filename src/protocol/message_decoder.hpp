@@ -6,15 +6,21 @@
 #include "metrics/counters.hpp"
 #include "os/page_population.hpp"
 #include "protocol/cluster_config.hpp"
+#include "wire/replay_filter.hpp"
 #include "wire/wire.hpp"
 
 namespace furlong {
 
-// The only way from bytes to a Message. It counts and drops whatever is corrupt, of another stream, or from a source
-// whose configured role may not send it, so the state machines can trust sizes, ids and ranges.
+// For a status other than kValid.
+[[nodiscard]] Counter get_drop_counter(EnvelopeStatus status) noexcept;
+
+// The only way from bytes to a Message. It counts and drops whatever is corrupt, of another stream, unauthenticated,
+// replayed, or from a source whose configured role may not send it, so the state machines can trust sizes, ids and
+// ranges.
 class MessageDecoder {
  public:
-  MessageDecoder(const ClusterConfig& config, Counters& counters);
+  // host_index is that of the receiving host. Throws what the KeyStore throws.
+  MessageDecoder(const ClusterConfig& config, std::uint32_t host_index, Counters& counters);
 
   [[nodiscard]] std::optional<Message> decode(std::span<const std::byte> datagram, const Endpoint& source) noexcept;
 
@@ -37,8 +43,6 @@ class MessageDecoder {
   }
 
  private:
-  static constexpr std::size_t kMaxUpdateCount = kMaxBytesPerSend / kWireRecordSize;
-
   struct HostAddress {
     std::uint32_t address;
     std::uint32_t host_index;
@@ -46,6 +50,10 @@ class MessageDecoder {
 
   void index_hosts();
   [[nodiscard]] bool is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept;
+  // Counts the reason if it returns false.
+  [[nodiscard]] bool verify_envelope(std::span<const std::byte> datagram, const Endpoint& source) noexcept;
+  [[nodiscard]] bool is_replayed(const WireHeader& header, std::span<const std::byte> datagram,
+                                 const HostConfig& source_host) noexcept;
   // False if it is malformed.
   [[nodiscard]] bool parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool check_instrument_id(std::uint64_t instrument_id) const noexcept;
@@ -55,10 +63,13 @@ class MessageDecoder {
 
   const ClusterConfig& config_;
   Counters& counters_;
-  std::uint64_t stream_id_;
+  std::uint32_t own_address_;
+  EnvelopeReader envelope_reader_;
+  ReplayFilter replay_filter_;
+  FrameDecoder frame_decoder_;
   std::uint64_t host_list_version_ = 0;
-  std::vector<HostAddress> addresses_;                                           // Sorted.
-  UninitializedArray<TimedUpdate> updates_{kMaxUpdateCount + kCodecSlackCount};  // Of the last datagram.
+  std::vector<HostAddress> addresses_;                                                // Sorted.
+  UninitializedArray<TimedUpdate> updates_{kMaxFrameUpdateCount + kFrameSlackCount};  // Of the last datagram.
   std::size_t update_count_ = 0;
 };
 

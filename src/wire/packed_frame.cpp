@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <numeric>
 #include <utility>
 
 #include "core/unaligned.hpp"
@@ -19,7 +20,7 @@ static_assert(offsetof(Record, origin_time_ns) == kEncodedOriginTimeOffset &&
 static_assert(kAbsentPrice == kNoPrice && kPartialStep == 1 &&
               kDefaultKindAndFlags == (static_cast<unsigned>(UpdateKind::kQuote) | kEndOfEventFlag << 8U));
 
-constexpr std::size_t kExtendedPrefixSize = 4;
+constexpr std::size_t kExtendedPrefixSize = 3;
 constexpr std::uint64_t kExtendedFlag = 1U << kExtendedControlBit;
 
 template <typename Record>
@@ -31,48 +32,55 @@ auto& get_update(Record& record) noexcept {
   }
 }
 
-// Five words without their leading zero bytes: the source time's difference, bytes 0 to 7 of the update, and its
-// payload. The prefix has the sizes of the first four.
+// Six words without their leading zero bytes: the differences of the origin offset and of the source time, bytes 0 to 7
+// of the update, and its payload. The prefix has their sizes, in 4 bits each.
 class ExtendedRow {
  public:
-  ExtendedRow(const Update& update, std::uint64_t time_difference_ns) noexcept
-      : words_{time_difference_ns << 1U ^ -(time_difference_ns >> 63U),
-               read_unaligned<std::uint64_t>(std::as_bytes(std::span(&update, 1))), update.payload_words[0],
-               update.payload_words[1], update.payload_words[2]} {
-    for (std::size_t index = 0; index < words_.size(); ++index) sizes_[index] = (std::bit_width(words_[index]) + 7) / 8;
+  ExtendedRow(const Update& update, std::uint64_t origin_difference, std::uint64_t time_difference_ns) noexcept
+      : words_{origin_difference,
+               time_difference_ns << 1U ^ -(time_difference_ns >> 63U),
+               read_unaligned<std::uint64_t>(std::as_bytes(std::span(&update, 1))),
+               update.payload_words[0],
+               update.payload_words[1],
+               update.payload_words[2]} {
+    for (std::size_t index = 0; index < words_.size(); ++index) {
+      const std::size_t word_size = (std::bit_width(words_[index]) + 7) / 8;
+      prefix_ |= word_size << 4 * index;
+      size_ += word_size;
+    }
   }
 
-  [[nodiscard]] std::size_t get_size() const noexcept {
-    return kExtendedPrefixSize + sizes_[0] + sizes_[1] + sizes_[2] + sizes_[3] + sizes_[4];
-  }
+  [[nodiscard]] std::size_t get_size() const noexcept { return size_; }
   // It writes up to 8 bytes beyond the row.
-  void write_to(std::byte* row, std::uint64_t origin_difference) const noexcept {
-    const auto prefix = static_cast<std::uint32_t>(origin_difference | sizes_[0] << 16U | sizes_[1] << 20U |
-                                                   sizes_[2] << 24U | sizes_[3] << 28U);
-    std::memcpy(row, &prefix, sizeof(prefix));
-    row += sizeof(prefix);
-    for (std::size_t index = 0; index < words_.size(); row += sizes_[index++]) std::memcpy(row, &words_[index], 8);
+  void write_to(std::byte* row) const noexcept {
+    std::memcpy(row, &prefix_, sizeof(prefix_));
+    row += kExtendedPrefixSize;
+    for (std::size_t index = 0; index < words_.size(); row += prefix_ >> 4 * index++ & 15U)
+      std::memcpy(row, &words_[index], 8);
   }
 
  private:
-  std::array<std::uint64_t, 5> words_;
-  std::array<std::size_t, 5> sizes_{};
+  std::array<std::uint64_t, 6> words_;
+  std::uint64_t prefix_ = 0;
+  std::size_t size_ = kExtendedPrefixSize;
 };
 
 // Sets all of `update` but its source time. `row` has `size` bytes and at least 8 more. False if the sizes disagree.
 bool decode_extended_row(std::span<const std::byte> row, std::size_t size, Update& update) noexcept {
   const std::size_t prefix = read_unaligned<std::uint32_t>(row);
-  std::array<std::size_t, 5> sizes{prefix >> 16U & 15U, prefix >> 20U & 15U, prefix >> 24U & 15U, prefix >> 28U};
-  sizes[4] = size - (kExtendedPrefixSize + sizes[0] + sizes[1] + sizes[2] + sizes[3]);
-  if (std::ranges::max(sizes) > 8) return false;
-  std::size_t offset = kExtendedPrefixSize + sizes[0];
+  std::array<std::size_t, 6> sizes{};
+  for (std::size_t index = 0; index < sizes.size(); ++index) sizes[index] = prefix >> 4 * index & 15U;
+  if (sizes[0] > 4 || std::ranges::max(sizes) > 8 ||
+      std::reduce(sizes.begin(), sizes.end(), kExtendedPrefixSize) != size)
+    return false;
+  std::size_t offset = kExtendedPrefixSize + sizes[0] + sizes[1];
   const auto read_word = [&](std::size_t word_size) {
     return read_unaligned<std::uint64_t>(row, std::exchange(offset, offset + word_size)) &
            ~(~std::uint64_t{0} << 4 * word_size << 4 * word_size);
   };
-  const std::uint64_t header = read_word(sizes[1]);
+  const std::uint64_t header = read_word(sizes[2]);
   std::memcpy(static_cast<void*>(&update), &header, sizeof(header));
-  for (std::size_t index = 0; index < 3; ++index) update.payload_words[index] = read_word(sizes[2 + index]);
+  for (std::size_t index = 0; index < 3; ++index) update.payload_words[index] = read_word(sizes[3 + index]);
   return true;
 }
 
@@ -133,7 +141,7 @@ std::size_t FrameEncoder::add_records(std::span<const Record> records) noexcept 
     const std::size_t count = append_rows(block, rows, misfit_count);
     const auto get_times_before = [&](std::size_t index) {
       return index == 0 ? times_
-                        : RowTimes{times_.base_origin_time_ns, rows.descriptors[index - 1] >> 16U & kMaxOriginOffset,
+                        : RowTimes{times_.base_origin_time_ns, rows.descriptors[index - 1] >> 32U,
                                    static_cast<std::uint64_t>(get_update(block[index - 1]).source_time_ns)};
     };
     for (std::size_t index = 0; (index = selector_.get_skip_count()) < count;) {
@@ -168,9 +176,10 @@ std::size_t FrameEncoder::append_rows(std::span<const Record> records, const Enc
       continue;
     }
     const Update& update = get_update(records[index]);
-    const ExtendedRow row(update, rows.words[0][index]);
+    const std::uint64_t previous_offset = index == 0 ? times_.origin_offset : rows.descriptors[index - 1] >> 32U;
+    const ExtendedRow row(update, ((descriptor >> 32U) - previous_offset) & kMaxOriginOffset, rows.words[0][index]);
     if (offset + row.get_size() + index >= end_offset) break;
-    row.write_to(first_row + offset, descriptor >> 32U);
+    row.write_to(first_row + offset);
     controls[index] = static_cast<std::byte>(kExtendedFlag | row.get_size());
     offset += row.get_size();
     misfit_count += update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade ? 1 : 0;

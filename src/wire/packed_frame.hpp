@@ -34,18 +34,22 @@ class FrameEncoder {
   // `frame` has at least kMinFrameCapacity bytes.
   void begin_frame(std::span<std::byte> frame, const FrameTimes& times) noexcept;
   // Both add updates until one does not fit, and return their number. An origin time becomes an offset from the
-  // frame's, in units of 64 ns, rounded down and limited to the range of 16 bits.
+  // frame's, in units of 64 ns, rounded down and limited to the range of 32 bits.
   [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> records) noexcept;
   [[nodiscard]] std::size_t add_updates(std::span<const Update> updates) noexcept;
   // Returns the frame's size: all of its capacity if should_pad, and otherwise 0 without updates.
   std::size_t finish_frame(bool should_pad) noexcept;
 
   [[nodiscard]] std::size_t get_update_count() const noexcept { return update_count_; }
-  [[nodiscard]] std::size_t get_free_size() const noexcept {
-    return frame_.size() - sizeof(RowLayout) - rows_size_ - update_count_;
+  // False if any update fits.
+  [[nodiscard]] bool is_full() const noexcept {
+    return get_free_size() < kMaxPackedUpdateSize || update_count_ == kMaxFrameUpdateCount;
   }
 
  private:
+  [[nodiscard]] std::size_t get_free_size() const noexcept {
+    return frame_.size() - sizeof(RowLayout) - rows_size_ - update_count_;
+  }
   template <RecordType Type, typename Record>
   std::size_t add_records(std::span<const Record> records) noexcept;
   template <typename Record>

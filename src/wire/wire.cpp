@@ -1,23 +1,8 @@
 #include "wire/wire.hpp"
 
 #include <xxhash.h>
-#ifdef FURLONG_HAS_XXHASH_DISPATCH
-#include <xxh_x86dispatch.h>  // Makes XXH3_64bits select the widest vector instructions at run time.
-#endif
 
 namespace furlong {
-
-std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept { return XXH3_64bits(bytes.data(), bytes.size()); }
-
-std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept {
-  const std::span<const std::byte> body = datagram.subspan(offsetof(WireHeader, stream_id));
-  return static_cast<std::uint32_t>(hash_bytes(body)) ^ read_unaligned<std::uint32_t>(datagram);
-}
-
-void write_checksum(std::span<std::byte> datagram) noexcept {
-  const std::uint32_t checksum = compute_checksum(datagram);
-  std::memcpy(datagram.data() + offsetof(WireHeader, checksum), &checksum, sizeof(checksum));
-}
 
 std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
                                      const detail::UserValueTable& user_values) noexcept {

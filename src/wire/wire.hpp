@@ -10,46 +10,35 @@
 #include "furlong/detail/user_values.hpp"
 #include "furlong/instrument_state.hpp"
 #include "segment/stream_state.hpp"
+#include "wire/message_layout.hpp"
+#include "wire/packed_frame.hpp"
 #include "wire/range_set.hpp"
 #include "wire/sender_delay.hpp"
 #include "wire/state_codec.hpp"
-#include "wire/update_codec.hpp"
 
-// The datagrams, as little-endian structs without padding. docs/wire-format.md is the contract.
+// The messages of a cluster, as little-endian structs without padding. A new field goes at the end of its message.
+// docs/wire-format.md is the contract.
 namespace furlong {
-
-inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
-inline constexpr std::uint8_t kWireFormatVersion = 5;
 
 // Sequences, epoch counters and the magnitudes of times are below this, so that their sums do not overflow.
 inline constexpr std::uint64_t kMaxSequence = std::uint64_t{1} << 62U;
 inline constexpr std::int64_t kMaxTimeNs = std::int64_t{1} << 60U;
 
-enum class MessageType : std::uint8_t {
-  kLive = 1,
-  kRepair,
-  kSnapshotChunk,
-  kProbe,
-  kStatus,
-  kRepairRequest,
-  kSnapshotRequest,
+// For estimating a repair before it has arrived.
+inline constexpr std::size_t kTypicalPackedUpdateSize = 12;
+
+// In a control message, which with a key is accepted once, from this source and at this destination.
+struct Route {
+  std::uint32_t source_address = 0;
+  std::uint32_t destination_address = 0;  // 0: any host.
 };
 
-struct WireHeader {
-  std::uint16_t magic = kWireMagic;
-  std::uint8_t format_version = kWireFormatVersion;
-  MessageType type{};
-  std::uint32_t checksum = 0;
-  std::uint64_t stream_id = 0;
-  Epoch epoch;
-};
-
-// kLive and kRepair. The records of update_count updates with consecutive sequences follow, then their extensions.
-// Without any update it is a heartbeat.
+// kLive and kRepair. The payload is a packed frame of update_count updates with consecutive sequences. Without any
+// update it is a heartbeat.
 struct DataHeader {
-  WireHeader header;
+  WireHeader header{.body_size = 32};
   std::uint64_t first_sequence = 0;
-  BaseTimes base;
+  FrameTimes base;
   std::uint32_t publisher_address = 0;  // In kLive.
   std::uint16_t update_count = 0;
   std::uint16_t feed_flags = 0;  // In kLive: the sender's kFeedFaultFlags, and a SenderDelay.
@@ -71,6 +60,16 @@ struct ChunkHeader {
   std::uint32_t end_instrument_id = 0;
   std::uint64_t base_sequence = 0;
   std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with other entries.
+
+  static auto tie_fields(auto& chunk) noexcept {
+    static_assert(sizeof(StreamPosition) == 112, "append each new field to this list");
+    auto& state = chunk.position;
+    return std::tie(chunk.header, chunk.first_instrument_id, chunk.end_instrument_id, chunk.base_sequence,
+                    chunk.table_checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
+                    state.feed_session_id, state.feed_sequence_offset, state.feed_gap.sequence, state.instrument_count,
+                    state.former_symbol_count, state.coverage.lacks_snapshot, state.coverage.complete_from,
+                    state.partial_feed_sequence, state.partial_update_count);
+  }
 };
 
 [[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
@@ -103,16 +102,20 @@ enum class ProbePurpose : std::uint8_t {
 
 inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
 
-// Its epoch is the one that the host follows. It is as long as its answer, so it amplifies nothing.
+// A probe or a request has at least this many bytes and a status has no more, so a forged source amplifies nothing.
+inline constexpr std::size_t kMinRequestSize = 384;
+
+// Its epoch is the one that the host follows. Its payload is zeros, up to kMinRequestSize.
 struct ProbeMessage {
   WireHeader header{.type = MessageType::kProbe};
+  Route route;
   std::uint64_t nonce = 0;
   std::int64_t send_time_ns = 0;
   std::uint64_t cookie = 0;           // For a relay.
   std::uint64_t feed_generation = 0;  // Of its segment, while the host cannot enter the epoch.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
-  std::array<std::uint8_t, 262> padding{};
+  std::array<std::uint8_t, 6> padding{};
 };
 
 enum class StatusReason : std::uint8_t {
@@ -127,6 +130,7 @@ enum class StatusReason : std::uint8_t {
 // What the sender's segment holds. Its epoch is zero if the segment has no table.
 struct StatusMessage {
   WireHeader header{.type = MessageType::kStatus};
+  Route route;
   Epoch highest_epoch;                   // Heard of from any host.
   std::uint64_t highest_generation = 0;  // Likewise.
   std::uint64_t feed_generation = 0;
@@ -149,6 +153,22 @@ struct StatusMessage {
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
   std::uint16_t padding = 0;
   std::uint32_t snapshot_entry_count = 0;
+
+  static auto tie_fields(auto& status) noexcept {
+    static_assert(sizeof(StatusMessage) == 368, "append each new field to this list");
+    auto& [first, second, third, fourth] = status.epoch_start.continuations;
+    return std::tie(status.header, status.route, status.reason, status.is_fresh, status.padding,
+                    status.snapshot_entry_count, status.flags, status.cookie, status.unavailable_sequence, status.nonce,
+                    status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns, status.highest_epoch,
+                    status.highest_generation, status.feed_generation, status.next_sequence, status.origin_time_ns,
+                    status.feed_position.session_id, status.feed_position.next_sequence,
+                    status.feed_position.partial_update_count, status.coverage.lacks_snapshot,
+                    status.coverage.complete_from, status.feed_mark.feed_time_ns, status.feed_mark.next_sequence,
+                    status.feed_mark.is_trailing, status.feed_mark.is_late, first.previous_epoch, first.first_sequence,
+                    second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence,
+                    fourth.previous_epoch, fourth.first_sequence, status.epoch_start.times.first_origin_time_ns,
+                    status.epoch_start.times.clock_shift_ns, status.epoch_start.feed_generation);
+  }
 };
 
 // The fields of the StatusMessage with which a server refuses a request.
@@ -166,9 +186,10 @@ struct Refusal {
 
 // kRepairRequest names sequences, and kSnapshotRequest instrument ids.
 struct RequestMessage {
-  static constexpr std::uint32_t kMaxRangeCount = 28;
+  static constexpr std::uint32_t kMaxRangeCount = 25;  // It fits the smallest MTU.
 
   WireHeader header;
+  Route route;
   std::uint64_t cookie = 0;
   std::uint64_t snapshot_sequence = 0;  // The next_sequence of the latest snapshot of this transfer, or 0.
   std::uint64_t minimum_sequence = 0;   // The lowest next_sequence of a snapshot that the host can use.
@@ -179,14 +200,9 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(sizeof(WireHeader) == 32 && sizeof(DataHeader) == 64 && sizeof(ChunkHeader) == 168);
-static_assert(sizeof(ProbeMessage) == 328 && sizeof(StatusMessage) == 328 && sizeof(RequestMessage) == 544);
-
-// XXH3-64.
-[[nodiscard]] std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept;
-// In both, `datagram` has at least a WireHeader.
-[[nodiscard]] std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept;
-void write_checksum(std::span<std::byte> datagram) noexcept;
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 200 && kFixedSize<ProbeMessage> == 112);
+static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 536);
+static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 
 // A pseudorandom value for each (seed, index).
 [[nodiscard]] std::uint64_t derive_secret(std::uint64_t seed, std::uint64_t index) noexcept;
@@ -202,12 +218,12 @@ struct Message {
 
   template <typename Body>
   [[nodiscard]] Body read() const noexcept {
-    return read_unaligned<Body>(bytes);
+    return decode_fixed_part<Body>(bytes);
   }
 };
 
 [[nodiscard]] inline Range get_data_range(std::span<const std::byte> bytes) noexcept {
-  const auto header = read_unaligned<DataHeader>(bytes);
+  const auto header = read_fixed_part<DataHeader>(bytes);
   return {header.first_sequence, header.first_sequence + header.update_count};
 }
 
@@ -232,7 +248,7 @@ class DataMessage {
 };
 
 [[nodiscard]] inline Range get_chunk_range(std::span<const std::byte> bytes) noexcept {
-  const auto chunk = read_unaligned<ChunkHeader>(bytes);
+  const ChunkHeader chunk = decode_fixed_part<ChunkHeader>(bytes);
   return {chunk.first_instrument_id, chunk.end_instrument_id};
 }
 
@@ -242,9 +258,9 @@ bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcep
   const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
   StateCodec codec;
   InstrumentState entry;
-  const std::uint32_t first_instrument_id = read_unaligned<ChunkHeader>(bytes).first_instrument_id;
+  const std::uint32_t first_instrument_id = decode_fixed_part<ChunkHeader>(bytes).first_instrument_id;
   std::uint32_t relative_id = 0;
-  for (bytes = bytes.subspan(sizeof(ChunkHeader)); !std::ranges::all_of(bytes, is_padding);) {
+  for (bytes = get_payload(bytes); !std::ranges::all_of(bytes, is_padding);) {
     const std::size_t entry_size = codec.decode_state(bytes, relative_id, entry);
     const std::size_t values_size = std::popcount(entry.user_kinds) * sizeof(UserValue);
     if (entry_size == 0 || bytes.size() < entry_size + values_size) return false;

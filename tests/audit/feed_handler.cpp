@@ -75,7 +75,7 @@ class LineReader {
     return &message_;
   }
 
-  [[nodiscard]] bool is_snapshot() const { return header_.version == kSnapshotVersion; }
+  [[nodiscard]] bool is_snapshot() const { return header_.type == kSnapshotType; }
 
   // No later than the arrival of any message that this line has yet to supply.
   [[nodiscard]] std::int64_t get_empty_time_ns() const { return empty_time_ns_; }
@@ -90,7 +90,7 @@ class LineReader {
     std::memcpy(&datagram_, unread_bytes_.data(), size);
     const DatagramHeader& header = datagram_.header;
     return size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
-           (header.version == DatagramHeader{}.version || header.version == kSnapshotVersion) &&
+           (header.type == kRecordsType || header.type == kSnapshotType) &&
            header.checksum == compute_checksum(&datagram_, size);
   }
 
@@ -98,7 +98,7 @@ class LineReader {
 
   // One send of the feeder is published in one call, so that this parsing overlaps with a standby's other thread.
   [[nodiscard]] bool continues_message(const DatagramHeader& header) const {
-    return !is_snapshot() && header.version == header_.version && header.session_start_ns == header_.session_start_ns &&
+    return !is_snapshot() && header.type == header_.type && header.session_start_ns == header_.session_start_ns &&
            header.feed_time_ns == header_.feed_time_ns && header.sequence == header_.sequence + updates_.size();
   }
 

@@ -26,18 +26,12 @@ constexpr std::uint64_t kOmittedUpdateCount = 5000;
 
 volatile std::sig_atomic_t pending_signal = 0;
 
-std::uint32_t hash_stream_name(const std::string& name) {
-  std::uint64_t hash = 0xCBF29CE484222325ULL;
-  for (const unsigned char byte : name) hash = (hash ^ byte) * 0x100000001B3ULL;
-  return static_cast<std::uint32_t>(hash);
-}
-
 class Line {
  public:
   Line(const Options& options, std::size_t index)
       : destination_(parse_endpoint(options.destinations[index])),
         updates_per_datagram_(kUpdatesPerDatagram[index % 2]),
-        stream_hash_(hash_stream_name(options.stream)),
+        sealer_(options.stream),
         descriptor_(socket(AF_INET, SOCK_DGRAM, 0)) {
     const sockaddr_in source = parse_endpoint(options.source_address + ":0");
     const int segment_size = sizeof(DatagramHeader) + updates_per_datagram_ * sizeof(furlong::Update);
@@ -52,16 +46,13 @@ class Line {
     std::size_t size = 0;
     do {
       const auto part = updates.first(std::min(updates.size(), updates_per_datagram_));
-      const DatagramHeader header{.update_count = static_cast<std::uint16_t>(part.size()),
-                                  .stream_hash = stream_hash_,
-                                  .session_start_ns = session_start_ns,
+      const DatagramHeader header{.session_start_ns = session_start_ns,
                                   .sequence = sequence,
-                                  .feed_time_ns = feed_time_ns};
-      char* datagram = buffer_.data() + size;
-      std::memcpy(datagram, &header, sizeof header);
+                                  .feed_time_ns = feed_time_ns,
+                                  .update_count = static_cast<std::uint32_t>(part.size())};
+      unsigned char* datagram = buffer_.data() + size;
       std::memcpy(datagram + sizeof header, part.data(), part.size_bytes());
-      const std::uint32_t checksum = compute_checksum(datagram, sizeof header + part.size_bytes());
-      std::memcpy(datagram + 4, &checksum, sizeof checksum);
+      sealer_.seal_datagram(header, datagram, static_cast<int>(sizeof header + part.size_bytes()));
       size += sizeof header + part.size_bytes();
       sequence += part.size();
       updates = updates.subspan(part.size());
@@ -75,9 +66,9 @@ class Line {
  private:
   sockaddr_in destination_;
   std::size_t updates_per_datagram_;
-  std::uint32_t stream_hash_;
+  DatagramSealer sealer_;
   int descriptor_;  // Closed at the exit of the process.
-  std::vector<char> buffer_ = std::vector<char>(65536);
+  std::vector<unsigned char> buffer_ = std::vector<unsigned char>(65536);
 };
 
 // Merges the messages of each resolution_ns into one entry, which can only make the checker's ages smaller.

@@ -5,6 +5,8 @@ import sys
 from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 
+from support.envelope import write_key_file
+
 from furlong_scenario.hosts import FIRST_ADDRESS
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
@@ -109,6 +111,7 @@ class Plan:
     def save(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         (directory / "plan.json").write_text(json.dumps(asdict(self), indent=1))
+        write_key_file(directory / "cluster.key")
         (directory / "cluster.toml").write_text(self.format_config())
         unlisted_hosts = [Host(UNLISTED_HOST_NAME, UNLISTED_ADDRESS, ["publisher"]),
                           *(host for host in self.hosts if "publisher" not in host.roles)]
@@ -150,7 +153,7 @@ class Plan:
             lines.append("user_kind_count = 3")
         if "default_timeout" not in self.features:
             lines.append(f'[failover]\ntakeover_timeout = "{self.profile.takeover_timeout}"')
-        lines.append(f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}')
+        lines.append(f'[network]\ntransport = "{self.transport}"\nmtu = {self.mtu}\nkey_file = "cluster.key"')
         if "mirror" in self.features:
             lines.append('mirror_group = "239.255.70.3"')
         lines += ["[feed]", generator_keys]

@@ -1,12 +1,11 @@
 """Daemons whose configuration disagrees with the other hosts' or with the machine."""
 
-import ctypes
 import os
 import socket
-import struct
 
 import pytest
 
+from support.envelope import replace_checksum
 from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output, wait_until
 
 
@@ -61,10 +60,7 @@ def test_publisher_warns_when_its_spinning_threads_share_one_cpu(cluster):
 
 
 def change_wire_format(datagram, wire_format):
-    hash_bytes = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    hash_bytes.argtypes, hash_bytes.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
-    prefix, body = datagram[:2] + bytes([wire_format]) + datagram[3:4], datagram[8:]
-    return prefix + struct.pack("<I", hash_bytes(body, len(body)) ^ int.from_bytes(prefix, "little")) + body
+    return replace_checksum(datagram[:2] + bytes([wire_format]) + datagram[3:])
 
 
 def test_peer_with_another_wire_format_is_named_by_the_log_and_doctor(cluster):

@@ -1,10 +1,9 @@
 """A real publisher and a sender that answers clock probes as docs/feeds.md describes."""
 
 import socket
-import struct
 import time
 
-from support.live_feed import FeedLines, FeedSession, encode_datagram, encode_instrument
+from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import wait_until
 
 LEAD_NS = 500_000_000
@@ -13,12 +12,11 @@ LEAD_NS = 500_000_000
 def answer_probes(session):
     while True:
         try:
-            probe, source = session.lines.socket.recvfrom(64, socket.MSG_DONTWAIT)
+            probe, source = session.lines.socket.recvfrom(512, socket.MSG_DONTWAIT)
         except BlockingIOError:
             return
-        (probe_time_ns,) = struct.unpack_from("<Q", probe, 24)
-        reply = encode_datagram("demo", session.start_ns, probe_time_ns, time.time_ns() + LEAD_NS, [])
-        session.lines.socket.sendto(b"FURC" + reply[4:], source)
+        reply = session.writer.encode_clock_reply(probe, session.start_ns, time.time_ns() + LEAD_NS)
+        session.lines.socket.sendto(reply, source)
 
 
 def test_lead_of_the_senders_clock_hides_no_initial_delay(cluster):

@@ -1,5 +1,6 @@
 #include "config/key_file.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
@@ -61,7 +62,7 @@ TEST_F(KeyFileTest, ErrorNamesTheCauseAndNoKey) {
            {key + "a", "key 1 is not"},
            {key + "\n" + key.substr(1) + "g", "key 2 is not"},
            {"-1" + key.substr(2), "key 1 is not"},
-           {key + " " + key + " " + key + " " + key + " " + key, "key_count=5"}}) {
+           {fmt::format("{0} {0} {0} {0} {0}", key), "key_count=5"}}) {
     write_text(text);
     expect_error(expected);
   }

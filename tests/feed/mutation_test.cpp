@@ -51,12 +51,13 @@ std::string make_recording_sample() {
 
 std::string make_datagram_sample() {
   const TraceBlock block = make_sample_trace();
+  FeedEncoder encoder({kContractStream}, UINT8_MAX);
   std::string sample;
   for (const std::size_t index : {0, 6, 3, 3, 12, 14, 9}) {
-    std::string bytes(get_feed_datagram_size(index % 7 == 0 ? 0 : 3), '\0');
-    const auto updates = std::span(block.updates).subspan(index, index % 7 == 0 ? 0 : 3);
-    encode_feed_datagram({kContractTimeNs, index + 1, kContractTimeNs, 0, updates}, kContractStreamId,
-                         std::as_writable_bytes(std::span(bytes)));
+    FeedBatch message{kContractTimeNs, index + 1, kContractTimeNs, 0,
+                      std::span(block.updates).subspan(index, index % 7 == 0 ? 0 : 3)};
+    const std::span<const std::byte> datagram = encoder.encode_batch(message).bytes;
+    const std::string bytes(reinterpret_cast<const char*>(datagram.data()), datagram.size());
     sample += std::string{static_cast<char>(bytes.size()), '\0'} + bytes;
   }
   return sample;

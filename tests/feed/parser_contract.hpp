@@ -1,7 +1,5 @@
 #pragma once
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 #include <stdexcept>
@@ -20,7 +18,7 @@
 namespace furlong {
 
 inline constexpr std::uint32_t kContractMaxInstruments = 64;
-inline constexpr std::uint64_t kContractStreamId = 5;
+inline constexpr std::string_view kContractStream = "test";
 inline constexpr std::int64_t kContractTimeNs = CheckingFeedSink::kWallOffsetNs;
 
 // What a parser did with arbitrary bytes.
@@ -65,10 +63,7 @@ inline ContractResult check_file_contract(std::string_view bytes) {
 // checksum, so that mutations reach the checks behind it.
 inline std::string take_datagram(std::string_view& bytes) {
   std::string datagram(bytes.substr(2, static_cast<unsigned char>(bytes[0])));
-  if (datagram.size() >= 8 && bytes[1] % 2 == 0) {
-    const auto checksum = static_cast<std::uint32_t>(XXH3_64bits(&datagram[8], datagram.size() - 8));
-    std::memcpy(&datagram[4], &checksum, sizeof(checksum));
-  }
+  if (datagram.size() >= 16 && bytes[1] % 2 == 0) write_checksum(std::as_writable_bytes(std::span(datagram)));
   bytes.remove_prefix(2 + datagram.size());
   return datagram;
 }
@@ -79,13 +74,12 @@ inline ContractResult check_datagram_contract(std::string_view bytes) {
   ContractResult result;
   CheckingFeedSink sink(kContractMaxInstruments);
   LineArbiter arbiter(kHoldNs, sink.clocks.get_wall_time_ns, 2);
+  FeedDecoder decoder({kContractStream});
   std::int64_t& now_ns = sink.now_ns;
   while (bytes.size() >= 2) {
     const std::string datagram_bytes = take_datagram(bytes);
     FeedBatch datagram;
-    if (decode_feed_datagram(std::as_bytes(std::span(datagram_bytes)), kContractStreamId, datagram) !=
-        FeedDropReason::kNone)
-      continue;
+    if (decoder.decode_datagram(std::as_bytes(std::span(datagram_bytes)), datagram) != FeedDropReason::kNone) continue;
     const std::int64_t deadline_ns = now_ns + kHoldNs + 2;
     for (bool is_pending = true; is_pending;) {
       if (++now_ns > deadline_ns) return {"a datagram waits beyond the hold timeout"};

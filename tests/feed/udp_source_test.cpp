@@ -172,8 +172,10 @@ TEST_P(UdpSourceTest, FullArbiterSkipsOnlyWhatBothLinesLost) {
 TEST_P(UdpSourceTest, CorruptRepeatIsCountedAsDropped) {
   make_line_sender(0).send(get_range(0, 1));
   poll_until([&] { return received_.size() == 1; });
-  std::vector<std::byte> bytes(get_feed_datagram_size(1));
-  encode_feed_datagram(get_range(0, 1), get_stream_id(cluster_.stream), bytes);
+  FeedEncoder encoder({cluster_.stream}, cluster_.get_max_datagram_size());
+  FeedBatch message = get_range(0, 1);
+  const std::span<const std::byte> datagram = encoder.encode_batch(message).bytes;
+  std::vector<std::byte> bytes(datagram.begin(), datagram.end());
   bytes.back() ^= std::byte{1};
   UdpSocket({.host_address = kSenderAddress, .local_endpoint = {kSenderAddress, 0}})
       .send(make_sender_options(feed_, cluster_).destinations[1], {bytes});

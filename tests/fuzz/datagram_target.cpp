@@ -23,7 +23,6 @@ class DatagramBuilder {
   DatagramBuilder(FuzzInput& input, const ProtocolHost& host, const Epoch& epoch, std::uint32_t source_index)
       : input_(input), host_(host), source_index_(source_index) {
     header_.type = static_cast<MessageType>(1 + input.read_below(7));
-    header_.stream_id = get_stream_id("test");
     header_.epoch = epoch;
     if (epoch.counter == 0 || input.read_one_in(32)) header_.epoch = {epoch.counter + 1, input.read_below(2)};
     if (input.read_one_in(32)) --header_.epoch.counter;
@@ -39,9 +38,9 @@ class DatagramBuilder {
         append_chunk();
         break;
       case MessageType::kProbe:
-        append_value(
-            bytes_,
-            ProbeMessage{header_, 1, test_time_ns, read_cookie(), {}, static_cast<ProbePurpose>(input_.read_below(3))});
+        append_fixed_part(ProbeMessage{
+            header_, {}, 1, test_time_ns, read_cookie(), {}, static_cast<ProbePurpose>(input_.read_below(3))});
+        bytes_.resize(kMinRequestSize);
         break;
       case MessageType::kStatus:
         append_status();
@@ -49,6 +48,7 @@ class DatagramBuilder {
       default:
         append_request();
     }
+    host_.context.envelope_writer->seal_datagram(bytes_, fixed_size_);
     return bytes_;
   }
 
@@ -58,6 +58,12 @@ class DatagramBuilder {
   }
 
  private:
+  void append_fixed_part(const auto& message) {
+    const auto bytes = encode_fixed_part(message);
+    bytes_.assign(bytes.begin(), bytes.end());
+    fixed_size_ = bytes.size();
+  }
+
   std::uint64_t read_sequence() {
     const std::uint64_t sequence = host_.writer.get_state().next_sequence +
                                    (input_.read_one_in(2) ? 0 : input_.read_below(80) - std::uint64_t{40});
@@ -71,7 +77,7 @@ class DatagramBuilder {
     encoder.begin_data(header_.type, header_.epoch, 0x7F00'0001 + source_index_);
     const std::uint64_t first_sequence = read_sequence();
     const std::int64_t origin_time_ns = read_time_ns();
-    const std::uint32_t update_count = input_.read_below(11);  // That many extended records fit the smallest MTU.
+    const std::uint32_t update_count = input_.read_below(9);  // That many extended rows fit the smallest MTU.
     if (update_count == 0) encoder.add_heartbeat(first_sequence, origin_time_ns);
     for (std::uint32_t index = 0; index < update_count; ++index) {
       const Update update =
@@ -88,7 +94,7 @@ class DatagramBuilder {
     const std::uint64_t count = get_entry_range(position).end;
     const auto begin = static_cast<std::uint32_t>(input_.read_one_in(2) ? input_.read_below(count) : 0);
     const auto end = static_cast<std::uint32_t>(std::min<std::uint64_t>(count, begin + 4));
-    append_value(bytes_, ChunkHeader{header_, position, begin, end, input_.read_one_in(4) ? read_sequence() : 0});
+    append_fixed_part(ChunkHeader{header_, position, begin, end, input_.read_one_in(4) ? read_sequence() : 0});
     StateCodec codec;
     for (std::uint32_t index = begin; index < std::min<std::uint64_t>(end, position.instrument_count); ++index) {
       std::array<std::byte, kMaxEncodedStateSize> entry{};
@@ -101,6 +107,7 @@ class DatagramBuilder {
 
   void append_status() {
     StatusMessage status{header_,
+                         {},
                          header_.epoch,
                          {},
                          {},
@@ -115,7 +122,7 @@ class DatagramBuilder {
     status.probe_time_ns = host_.last_probe.send_time_ns;
     status.publisher_time_ns = test_time_ns;
     status.reason = static_cast<StatusReason>(input_.read_below(8));
-    append_value(bytes_, status);
+    append_fixed_part(status);
   }
 
   void append_request() {
@@ -129,7 +136,7 @@ class DatagramBuilder {
       range.begin = header_.type == MessageType::kRepairRequest ? read_sequence() : input_.read_below(4);
       range.end = range.begin + 1 + input_.read_below(64);
     }
-    append_value(bytes_, request);
+    append_fixed_part(request);
   }
 
   FuzzInput& input_;
@@ -137,6 +144,7 @@ class DatagramBuilder {
   std::uint32_t source_index_;
   WireHeader header_;
   Bytes bytes_;
+  std::size_t fixed_size_ = sizeof(DataHeader);
 };
 
 // One host with all of its processes. Its writer is a PublisherCore on host 1, and a Receiver on hosts 2 and 3.
@@ -219,7 +227,7 @@ class HostUnderTest {
     }
 
     // It must be valid before the damage, which could otherwise undo a patch.
-    if (!MessageDecoder(config_, *scratch_counters_).decode(bytes, source)) return;
+    if (!MessageDecoder(config_, host_.context.host_index, *scratch_counters_).decode(bytes, source)) return;
     damage_datagram(bytes, source);
     const auto get_effects = [&] {
       return std::tuple(get_followed_epoch(), host_.writer.get_state().next_sequence, host_.send_count,
@@ -248,9 +256,17 @@ class HostUnderTest {
     if (kind == 4) source.address ^= 1U << (8 + offset % 24);
     if (kind == 5) source.port += 256;
     if (kind == 6) {
-      bytes[sizeof(DataHeader) + offset % get_data_range(bytes).get_size() * kWireRecordSize] =
-          std::byte{kFuzzMaxInstruments};
-      write_checksum(bytes);
+      BatchEncoder encoder(config_);
+      const auto header = read_unaligned<DataHeader>(bytes);
+      encoder.begin_data(header.header.type, header.header.epoch, header.publisher_address);
+      for (std::uint32_t index = 0; index < std::min<std::uint32_t>(header.update_count, 8); ++index) {
+        const std::uint32_t instrument_id =
+            index == offset % std::min<std::uint32_t>(header.update_count, 8) ? kFuzzMaxInstruments : 0;
+        encoder.add_update(
+            {make_quote(instrument_id, 0, {}), header.first_sequence + index, header.base.origin_time_ns});
+      }
+      const std::span<const std::byte> encoded_bytes = encoder.finish_data().bytes;
+      bytes.assign(encoded_bytes.begin(), encoded_bytes.end());
     }
   }
 

@@ -48,7 +48,7 @@ class ProtocolHost final : public DatagramSink {
                 batch.datagram_size <= config.get_max_datagram_size(),
             "a batch fits one send, and its datagrams fit the MTU");
     ++send_count;
-    if (batch.bytes.size() == sizeof(ProbeMessage) &&
+    if (batch.bytes.size() >= sizeof(ProbeMessage) &&
         read_unaligned<WireHeader>(batch.bytes).type == MessageType::kProbe) {
       last_probe = read_unaligned<ProbeMessage>(batch.bytes);
     }

@@ -5,19 +5,16 @@ SIGUSR1 makes the feed late for 300 ms, SIGUSR2 restarts its sequence in the sam
 between updates and heartbeats.
 """
 
-import ctypes
 import signal
 import socket
 import struct
 import sys
 import time
-from functools import reduce
+
+from support.live_feed import FeedWriter
 
 QUOTE, STATUS, DEFINITION = 1, 3, 4
-STREAM_ID = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3 % 2**64, b"demo", 0xCBF29CE484222325) % 2**32
 SIGNALS = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP}
-compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
 
 
 def encode_update(sequence: int) -> bytes:
@@ -29,6 +26,7 @@ def encode_update(sequence: int) -> bytes:
 def main() -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, SIGNALS)
     sender = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    writer = FeedWriter("demo")
     sender.bind(("127.0.0.1", 0))
     session_start_ns, sequence, late_since_ns, update_count = time.time_ns(), 1, 0, int(sys.argv[2])
     while True:
@@ -45,10 +43,9 @@ def main() -> None:
                 update_count = int(sys.argv[2]) - update_count
         # As from a queue that fills to 100 ms.
         delay_ns = min((now_ns - late_since_ns) * 9 // 10, 10**8) if now_ns - late_since_ns < 3 * 10**8 else 0
-        body = struct.pack("<HHIqQq", 2, update_count, STREAM_ID, session_start_ns, sequence, now_ns - delay_ns)
         sequences = range(sequence, sequence + update_count)
-        body += b"".join(map(encode_update, sequences))
-        datagram = b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
+        updates = list(map(encode_update, sequences))
+        datagram = writer.encode_datagram(session_start_ns, sequence, now_ns - delay_ns, updates)
         for address in ("127.0.0.1", "127.0.0.2"):
             sender.sendto(datagram, (address, int(sys.argv[1])))
         sys.stdout.writelines(f"{number} {now_ns}\n" for number in sequences)

@@ -42,7 +42,8 @@ class Deployment:
             wait_for_output(publisher, "running")
         script = Path(__file__).with_name("exchange.py")
         arguments = (str(cluster.base_port + 10), str(updates_per_datagram))
-        self.exchange = cluster.start_program([sys.executable, script, *arguments])
+        environment = {"PYTHONPATH": str(script.parents[1])}
+        self.exchange = cluster.start_program([sys.executable, script, *arguments], environment)
         cluster.wait_for_standby()
         cluster.wait_for_fresh_price("gamma")
 

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <optional>
 #include <utility>
+#include "support/message_edits.hpp"
 
 namespace furlong {
 namespace {
@@ -35,7 +36,7 @@ class ClockProberTest : public testing::Test, public DatagramSink {
     status.nonce = probe.nonce;
     status.probe_time_ns = status.publisher_time_ns = probe.send_time_ns;
     status.bound_age_ns = server_bound_age_ns;
-    EXPECT_TRUE(prober.on_reply({.host_index = 1, .bytes = std::as_bytes(std::span(&status, 1))}, epoch, now_ns));
+    EXPECT_TRUE(prober.on_reply({.host_index = 1, .bytes = encode_unsealed(status)}, epoch, now_ns));
   }
 
   void SetUp() override { count_probes(kSecondNs, 0); }

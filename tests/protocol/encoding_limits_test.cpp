@@ -15,7 +15,7 @@ class EncodingLimits : public testing::Test {
   Endpoint source_ = config_.get_endpoint(1, Port::kRecovery);
   Counters counters_{};
   BatchEncoder encoder_{config_};
-  MessageDecoder decoder_{config_, counters_};
+  MessageDecoder decoder_{config_, 0, counters_};
 };
 
 TEST_F(EncodingLimits, RepairThatStartsWithAnUnknownOriginTimeCanBeServedAgain) {

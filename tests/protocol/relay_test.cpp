@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "protocol/message_decoder.hpp"
+#include "support/message_edits.hpp"
 
 namespace furlong {
 namespace {
@@ -16,7 +17,7 @@ class RelayTest : public testing::Test, public DatagramSink {
  protected:
   RelayTest() {
     const ProbeMessage probe{.cookie = context.get_cookie(1), .purpose = ProbePurpose::kSubscribe};
-    relay.on_probe({.host_index = 1, .bytes = std::as_bytes(std::span(&probe, 1))}, 0);
+    relay.on_probe({.host_index = 1, .bytes = encode_unsealed(probe)}, 0);
   }
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
@@ -42,19 +43,21 @@ class RelayTest : public testing::Test, public DatagramSink {
   Counters counters{};
   HostContext context{config, 0, *this, counters, 1};
   BatchEncoder encoder{config};
-  MessageDecoder decoder{config, counters};
+  MessageDecoder decoder{config, 0, counters};
   Relay relay{context};
   std::vector<Send> sends;
 };
 
 TEST_F(RelayTest, JoinsWaitingDatagramsIntoFullSends) {
-  const std::uint64_t full_count = encoder.get_max_update_count();
-  for (std::uint64_t sequence = 1; sequence < full_count + 100; ++sequence) {
-    receive(1, {sequence, sequence});
-    receive(1, {sequence, sequence + 1});
+  std::uint64_t end = 1;
+  for (; sends.empty(); ++end) {
+    receive(1, {end, end});
+    receive(1, {end, end + 1});
   }
+  receive(1, {end, end + 100});
   relay.flush(0);
-  EXPECT_EQ(sends, (std::vector<Send>{{1, 1, full_count + 1}, {1, full_count + 1, full_count + 100}}));
+  EXPECT_GT(end, encoder.get_max_update_count());
+  EXPECT_EQ(sends, (std::vector<Send>{{1, 1, end}, {1, end, end + 100}}));
 }
 
 TEST_F(RelayTest, KeepsSequencesAcrossLossAndEpochChange) {

@@ -220,9 +220,9 @@ def test_impossible_session_start_is_counted_and_changes_nothing(market: Market,
     assert market.readers["gamma"].get_epoch() == epoch
 
 
-def test_format_1_is_refused_with_the_upgrade_step(market: Market) -> None:
-    market.lines.send_datagram(struct.pack("<4sIHHIQQ", b"FURF", 0, 1, 0, 0, 1, 1))
-    market.run_until(lambda: "upgrade its sender to format 2" in market.publishers["alpha"].log_path.read_text())
+def test_earlier_format_is_refused_with_the_upgrade_step(market: Market) -> None:
+    market.lines.send_datagram(struct.pack("<4sIHHIQQ", b"FURF", 0, 2, 0, 0, 1, 1))
+    market.run_until(lambda: "upgrade its sender" in market.publishers["alpha"].log_path.read_text())
     market.expect_live()
 
 

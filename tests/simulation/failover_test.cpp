@@ -131,7 +131,7 @@ TEST(DeltaSnapshot, TableThatIsNotWhatItsLineageClaimsIsRefused) {
     const DatagramBatch chunk =
         encoder.encode_chunks(table.get_position(), table.get_entries(), {0, 1}, assembler.get_base().next_sequence,
                               compute_table_checksum(table.get_entries()));
-    ASSERT_EQ(chunk.bytes.size(), sizeof(ChunkHeader));
+    ASSERT_EQ(chunk.bytes.size(), kFixedSize<ChunkHeader>);
     assembler.reset();
     ASSERT_TRUE(assembler.add_chunk({.bytes = chunk.bytes}, 0) && assembler.is_complete());
     EXPECT_EQ(assembler.verify(), trade_size == 100);

@@ -1,14 +1,11 @@
 #include "simulation/feed_handler.hpp"
 
-#include "feed/live/live_format.hpp"
-
 namespace furlong::simulation {
 namespace {
 
 constexpr std::int64_t kHoldTimeoutNs = 2 * kMillisecondNs;
 constexpr std::int64_t kHoldResolutionNs = 400 * kMicrosecondNs;  // A step.
 constexpr std::size_t kArbiterCapacity = 128;
-constexpr std::uint64_t kStreamId = 1;
 
 }  // namespace
 
@@ -148,10 +145,10 @@ void FeedHandler::record_progress(const FeedItem& item) {
 }
 
 bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns) {
-  datagram_.resize(get_feed_datagram_size(batch.updates.size()));
-  encode_feed_datagram(batch, kStreamId, datagram_);
+  FeedBatch rest = batch;
   FeedBatch datagram;
-  if (decode_feed_datagram(datagram_, kStreamId, datagram) != FeedDropReason::kNone) return true;
+  if (feed_decoder_.decode_datagram(feed_encoder_.encode_batch(rest).bytes, datagram) != FeedDropReason::kNone)
+    return true;
   datagram.arrival_time_ns = batch.arrival_time_ns;
   const LineArbiter::Result result = arbiter_->add_datagram(datagram, context_.host.get_local_time_ns(now_ns));
   drain_arbiter(batch.arrival_time_ns);

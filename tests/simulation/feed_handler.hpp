@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "feed/live/line_arbiter.hpp"
+#include "feed/live/live_format.hpp"
 #include "simulation/host.hpp"
 #include "simulation/planted_bug.hpp"
 #include "simulation/truth.hpp"
@@ -80,7 +81,8 @@ class FeedHandler {
   bool is_withholding_ = false;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
-  std::vector<std::byte> datagram_;
+  FeedEncoder feed_encoder_{{"feed"}, kMaxBytesPerSend};  // A batch is one datagram.
+  FeedDecoder feed_decoder_{{"feed"}};
   std::map<std::uint32_t, Progress> progress_;  // By run index.
   std::optional<std::uint32_t> last_run_index_;
   std::int64_t next_snapshot_ns_ = 0;

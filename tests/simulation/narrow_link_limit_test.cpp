@@ -107,8 +107,7 @@ std::int64_t measure_recovery_with_copies(double loss_probability, double link_f
 // Without the copies, 46% of the link would be free.
 TEST(NarrowLinkWithRedundantCopies, RecoversWithinASecondIfTheyFillIt) {
   ASSERT_LT(measure_recovery_with_copies(0.05, 1.1), kSecondNs / 2);
-  const std::int64_t recovery_ns = measure_recovery_with_copies(0.05, 1.001);
-  test_support::expect_failure("narrow-link-snapshot", [&] { EXPECT_LT(recovery_ns, kSecondNs); });
+  EXPECT_LT(measure_recovery_with_copies(0.05, 1.001), kSecondNs);
 }
 
 // The link carries twice the stream, and its queue is too short for a congestion report.

@@ -11,7 +11,7 @@ TEST_F(Recovery, LossOfOneHostIsRepairedByUnicastWithoutThePublishersHost) {
   lose_live_data(1U << kFirstPlainHost, 2 * kMillisecondNs);
   world_.run_for(2 * kMillisecondNs);
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
-  EXPECT_GE(get_total(Counter::kRepairUnicastBytes), get_total(Counter::kUpdatesMissed) * kWireRecordSize);
+  EXPECT_GE(get_total(Counter::kRepairUnicastBytes), get_total(Counter::kUpdatesMissed) * kTypicalPackedUpdateSize);
   EXPECT_GT(get_total(Counter::kUpdatesMissed), 200U);
   EXPECT_EQ(get_total(Counter::kRepairMulticastBytes), multicast_size);
   EXPECT_EQ(get_count(kPrimary, Counter::kRequestsReceived), root_request_count);
@@ -27,8 +27,8 @@ TEST_F(Recovery, LossOfAllHostsIsRepairedOnce) {
   lose_live_data(Impairment::kAll, 2 * kMillisecondNs);
   world_.run_for(3 * kMillisecondNs);
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
-  const std::uint64_t lost_size = get_count(kFirstPlainHost, Counter::kUpdatesMissed) * kWireRecordSize;
-  EXPECT_GT(lost_size, 200 * kWireRecordSize);
+  const std::uint64_t lost_size = get_count(kFirstPlainHost, Counter::kUpdatesMissed) * kTypicalPackedUpdateSize;
+  EXPECT_GT(lost_size, 200 * kTypicalPackedUpdateSize);
   EXPECT_LT(get_sent_size() - sent_size, lost_size * 5 / 4);
   EXPECT_LE(get_count(kPrimary, Counter::kRequestsReceived) - root_request_count, kFirstPlainHost - 1);
 }
@@ -82,7 +82,7 @@ class RepeatedRequests : public ClusterFixture {
       received_size_ += packet.bytes->size();
       const auto type = read_unaligned<WireHeader>(*packet.bytes).type;
       if (type == MessageType::kStatus)
-        cookies_[packet.source.address] = read_unaligned<StatusMessage>(*packet.bytes).cookie;
+        cookies_[packet.source.address] = decode_fixed_part<StatusMessage>(*packet.bytes).cookie;
     };
     world_.run_for(300 * kMillisecondNs);
   }

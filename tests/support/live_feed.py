@@ -1,26 +1,30 @@
 """A sender of the live feed that is written from docs/feeds.md alone, and can break its rules."""
 
-import ctypes
 import heapq
 import itertools
 import socket
 import struct
 import time
-from functools import reduce
+
+from support.envelope import HEADER_SIZE, TEST_KEY, EnvelopeWriter
 
 QUOTE_KIND, STATUS_KIND, DEFINITION_KIND = 1, 3, 4
 END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
 TRADING_STATUS = 3
+RECORDS_TYPE, CLOCK_REPLY_TYPE = 64, 67
+MAX_UPDATE_COUNT = 34  # At an MTU of 1500.
 
-compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
 
+class FeedWriter(EnvelopeWriter):
+    def encode_datagram(
+        self, start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes], message_type: int = RECORDS_TYPE
+    ) -> bytes:
+        body = struct.pack("<qQqI12x", start_ns, sequence, feed_time_ns, len(updates))
+        return self.seal_datagram(message_type, body, b"".join(updates))
 
-def encode_datagram(stream: str, start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes]) -> bytes:
-    stream_id = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3, stream.encode(), 0xCBF29CE484222325) % 2**32
-    body = struct.pack("<HHIqQq", 2, len(updates), stream_id, start_ns, sequence, feed_time_ns)
-    body += b"".join(updates)
-    return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
+    def encode_clock_reply(self, probe: bytes, start_ns: int, source_time_ns: int) -> bytes:
+        body = probe[HEADER_SIZE : HEADER_SIZE + 16] + struct.pack("<qq", start_ns, source_time_ns)
+        return self.seal_datagram(CLOCK_REPLY_TYPE, body)
 
 
 def encode_instrument(symbol: str, bid_price: int) -> list[bytes]:
@@ -60,7 +64,8 @@ class FeedLines:
 
 
 class FeedSession:
-    def __init__(self, lines: FeedLines, start_ns: int | None = None) -> None:
+    def __init__(self, lines: FeedLines, start_ns: int | None = None, key: bytes | None = TEST_KEY) -> None:
+        self.writer = FeedWriter("demo", key)
         self.lines = lines
         self.start_ns = time.time_ns() if start_ns is None else start_ns
         self.next_sequence = 1
@@ -69,5 +74,6 @@ class FeedSession:
 
     def send_updates(self, updates: list[bytes]) -> None:
         self.feed_time_ns = max(self.feed_time_ns, time.time_ns() + self.clock_error_ns)
-        self.lines.send_datagram(encode_datagram("demo", self.start_ns, self.next_sequence, self.feed_time_ns, updates))
+        datagram = self.writer.encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates)
+        self.lines.send_datagram(datagram)
         self.next_sequence += len(updates)

@@ -10,6 +10,8 @@ import time
 import urllib.request
 from contextlib import ExitStack
 
+from support.envelope import write_key_file
+
 TIMEOUT_SECONDS = 30
 HOST_NAMES = ("alpha", "beta", "gamma")
 WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
@@ -67,6 +69,9 @@ class LoopbackCluster:
         self.processes = []
         self.config_path.write_text(example_path.read_text())
         self.edit_config("[network]\n", f"[network]\nbase_port = {self.base_port}\n")
+        self.key_path = directory / "cluster.key"
+        write_key_file(self.key_path)
+        self.edit_config("[network]\n", f'[network]\nkey_file = "{self.key_path}"\n')
         self.edit_config(":14610", f":{self.base_port + 10}")
         self.edit_config('"/dev/shm/furlong-demo-', '"')
         self.edit_config('name = "gamma"\n', 'name = "gamma"\ndirectory = "gamma"\n')

@@ -57,7 +57,7 @@ class PackedFrameTest : public testing::TestWithParam<const RowCodec*> {
         const std::int64_t delay_ns = records[index].origin_time_ns - frame.times.origin_time_ns;
         EXPECT_TRUE(is_identical(decoded[index].update, records[index].update)) << "index=" << index;
         EXPECT_EQ(decoded[index].origin_time_ns - frame.times.origin_time_ns,
-                  std::clamp<std::int64_t>(delay_ns / 64, 0, 0xFFFF) * 64);
+                  std::clamp<std::int64_t>(delay_ns / 64, 0, UINT32_MAX) * 64);
       }
       size += frame.bytes.size();
       records = records.subspan(frame.update_count);
@@ -112,7 +112,7 @@ class PackedFrameTest : public testing::TestWithParam<const RowCodec*> {
       return update;
     });
     for (RecordLine& record : records) {
-      if (random() % 64 == 0) record.origin_time_ns += static_cast<std::int64_t>(draw_bits(random() % 30)) - 5000;
+      if (random() % 64 == 0) record.origin_time_ns += static_cast<std::int64_t>(draw_bits(random() % 42)) - 5000;
     }
     return records;
   }
@@ -154,7 +154,7 @@ TEST_P(PackedFrameTest, UpdatesWithoutOriginTimesHaveTheFrameOfThoseWithEqualOne
 TEST_P(PackedFrameTest, GeneratedFeedTakesUnderNineBytes) {
   Generator generator({.instrument_count = 40'000, .rate = 1e7});
   TraceBlock block;
-  ASSERT_TRUE(read_block(generator, block, 200'000));
+  ASSERT_TRUE(read_block(generator, block, 500'000));
   std::size_t index = 0;
   const Records records = make_records(block.updates.size(), [&] { return block.updates[index++]; });
   EXPECT_LT(expect_round_trip(std::span(records).first(120'000)), 20);  // The opening.

@@ -9,17 +9,16 @@
 #include <system_error>
 #include <utility>
 
-#include "core/unaligned.hpp"
-#include "feed/live/live_format.hpp"
 #include "furlong/clock.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/logger.hpp"
+#include "segment/feed_order.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {
 
-constexpr std::array<char, 4> kClockDatagramMagic{'F', 'U', 'R', 'C'};
+constexpr std::size_t kMaxReplySize = 512;
 constexpr int kMaxReplyCount = 1024;  // Of one call. More than a socket buffer of the default size holds.
 // At the default drift rate, a bound loosens by 2 us between two probes.
 constexpr std::int64_t kProbeIntervalNs = 10 * kMillisecondNs;
@@ -28,28 +27,23 @@ constexpr std::size_t kMaxSessionCount = 4;         // Of the replies that wait 
 
 }  // namespace
 
-ClockDatagram encode_clock_datagram(const SourceClockSample& sample, std::uint64_t stream_id) noexcept {
-  ClockDatagram datagram;
-  const auto probe_time_ns = static_cast<std::uint64_t>(sample.probe_time_ns);
-  encode_feed_datagram({sample.session_start_ns, probe_time_ns, sample.source_time_ns}, stream_id, datagram);
-  std::ranges::copy(std::as_bytes(std::span(kClockDatagramMagic)), datagram.begin());
-  return datagram;
+FixedPart<ClockMessage> ClockCodec::encode_message(const ClockMessage& message) noexcept {
+  FixedPart<ClockMessage> bytes = encode_fixed_part(message);
+  envelope_writer_.seal_datagram(bytes, bytes.size());
+  return bytes;
 }
 
-std::optional<SourceClockSample> decode_clock_datagram(std::span<const std::byte> bytes,
-                                                       std::uint64_t stream_id) noexcept {
-  if (bytes.size() != sizeof(FeedDatagramHeader)) return std::nullopt;
-  const auto header = read_unaligned<FeedDatagramHeader>(bytes, 0);
-  const SourceClockSample sample{header.session_start_ns, static_cast<std::int64_t>(header.first_sequence),
-                                 header.feed_time_ns};
-  const bool is_valid = std::ranges::equal(bytes, encode_clock_datagram(sample, stream_id)) &&
-                        sample.probe_time_ns >= 0 && sample.source_time_ns >= 0 &&
-                        sample.source_time_ns < kMaxFeedTimeNs;
-  return is_valid ? std::optional(sample) : std::nullopt;
+std::optional<ClockMessage> ClockCodec::decode_message(std::span<const std::byte> bytes, MessageType type) noexcept {
+  if (bytes.size() < sizeof(ClockMessage) || envelope_reader_.verify_datagram(bytes) != EnvelopeStatus::kValid)
+    return std::nullopt;
+  const auto message = decode_fixed_part<ClockMessage>(bytes);
+  const bool is_valid = message.header.type == type && message.probe_time_ns >= 0 && message.source_time_ns >= 0 &&
+                        message.source_time_ns < kMaxFeedTimeNs;
+  return is_valid ? std::optional(message) : std::nullopt;
 }
 
-SenderClockProber::SenderClockProber(std::uint64_t stream_id)
-    : stream_id_(stream_id),
+SenderClockProber::SenderClockProber(const EnvelopeOptions& options)
+    : codec_(options),
       socket_(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
       event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   if (!socket_.is_open() || !event_.is_open())
@@ -102,7 +96,7 @@ bool SenderClockProber::send_probes() noexcept {
     has_sender = true;
     const sockaddr_in address =
         to_socket_address({static_cast<std::uint32_t>(endpoint >> 16U), static_cast<std::uint16_t>(endpoint)});
-    const ClockDatagram probe = encode_clock_datagram({.probe_time_ns = get_time_ns()}, stream_id_);
+    const auto probe = codec_.encode_message({.nonce = nonce_, .probe_time_ns = get_time_ns()});
     sendto(socket_.get(), probe.data(), probe.size(), 0, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
   }
   return has_sender;
@@ -110,7 +104,7 @@ bool SenderClockProber::send_probes() noexcept {
 
 void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples) noexcept {
   for (int count = 0; count < kMaxReplyCount; ++count) {
-    ClockDatagram datagram;
+    std::array<std::byte, kMaxReplySize> datagram;
     sockaddr_in address{};
     socklen_t address_size = sizeof(address);
     const ssize_t size = recvfrom(socket_.get(), datagram.data(), datagram.size(), MSG_TRUNC,
@@ -119,14 +113,16 @@ void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples)
     const bool is_from_sender = std::ranges::any_of(senders_, [&](const std::atomic<std::uint64_t>& sender) {
       return sender.load(std::memory_order_relaxed) >> 16U == to_endpoint(address).address;
     });
-    if (!is_from_sender || size != std::ssize(datagram)) continue;
-    const std::optional<SourceClockSample> sample = decode_clock_datagram(datagram, stream_id_);
-    if (!sample || sample->source_time_ns == 0 || sample->session_start_ns <= 0) continue;
-    const auto other = std::ranges::find(samples, sample->session_start_ns, &SourceClockSample::session_start_ns);
+    if (!is_from_sender || size > std::ssize(datagram)) continue;
+    const std::optional<ClockMessage> reply =
+        codec_.decode_message(std::span(datagram).first(static_cast<std::size_t>(size)), MessageType::kClockReply);
+    if (!reply || reply->nonce != nonce_ || reply->source_time_ns == 0 || reply->session_start_ns <= 0) continue;
+    const SourceClockSample sample{reply->session_start_ns, reply->probe_time_ns, reply->source_time_ns};
+    const auto other = std::ranges::find(samples, sample.session_start_ns, &SourceClockSample::session_start_ns);
     if (other == samples.end()) {
-      if (samples.size() < kMaxSessionCount) samples.push_back(*sample);
-    } else if (sample->probe_time_ns - sample->source_time_ns > other->probe_time_ns - other->source_time_ns) {
-      *other = *sample;
+      if (samples.size() < kMaxSessionCount) samples.push_back(sample);
+    } else if (sample.probe_time_ns - sample.source_time_ns > other->probe_time_ns - other->source_time_ns) {
+      *other = sample;
     }
   }
 }

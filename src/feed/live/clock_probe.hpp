@@ -12,24 +12,40 @@
 #include "os/mapping.hpp"
 #include "protocol/sequencer/source_clock.hpp"
 #include "transport/transport.hpp"
+#include "wire/message_layout.hpp"
 
 // A round trip to the live feed's sender, which bounds its clock without any wall clock. docs/feeds.md has the format.
 namespace furlong {
 
-using ClockDatagram = std::array<std::byte, 40>;
+// A probe has only probe_time_ns and the nonce. Its reply repeats those, and adds the other fields.
+struct ClockMessage {
+  WireHeader header{.type = MessageType::kClockProbe};
+  std::uint64_t nonce = 0;  // Random for each prober, so that no reply to another one bounds its clock.
+  std::int64_t probe_time_ns = 0;
+  std::int64_t session_start_ns = 0;
+  std::int64_t source_time_ns = 0;
+};
 
-// A probe has only probe_time_ns. Its reply repeats that, and adds the other fields.
-[[nodiscard]] ClockDatagram encode_clock_datagram(const SourceClockSample& sample, std::uint64_t stream_id) noexcept;
-// Empty unless `bytes` is an intact probe or reply of this stream.
-[[nodiscard]] std::optional<SourceClockSample> decode_clock_datagram(std::span<const std::byte> bytes,
-                                                                     std::uint64_t stream_id) noexcept;
+class ClockCodec {
+ public:
+  // Throws what the KeyStore throws.
+  explicit ClockCodec(const EnvelopeOptions& options) : envelope_writer_(options), envelope_reader_(options) {}
+
+  [[nodiscard]] FixedPart<ClockMessage> encode_message(const ClockMessage& message) noexcept;
+  // Empty unless `bytes` is an intact message of this stream and type. A probe is as long as its reply.
+  [[nodiscard]] std::optional<ClockMessage> decode_message(std::span<const std::byte> bytes, MessageType type) noexcept;
+
+ private:
+  EnvelopeWriter envelope_writer_;
+  EnvelopeReader envelope_reader_;
+};
 
 // The publisher's side. A thread of its own probes the last sender of each line, so the polling thread makes a system
 // call only when a sender or a session is new.
 class SenderClockProber {
  public:
   // The thread inherits the caller's affinity. Throws std::system_error.
-  explicit SenderClockProber(std::uint64_t stream_id);
+  explicit SenderClockProber(const EnvelopeOptions& options);
   SenderClockProber(const SenderClockProber&) = delete;
   SenderClockProber& operator=(const SenderClockProber&) = delete;
   ~SenderClockProber();
@@ -58,7 +74,8 @@ class SenderClockProber {
   // Adds the waiting replies to `samples`, which keeps the tightest of each session.
   void receive_replies(std::vector<SourceClockSample>& samples) noexcept;
 
-  std::uint64_t stream_id_;
+  ClockCodec codec_;  // Of its thread.
+  std::uint64_t nonce_ = generate_run_id();
   std::array<std::atomic<std::uint64_t>, 2> senders_{};  // The address and the port, or 0.
   std::atomic<std::int64_t> latest_session_ns_ = 0;
   std::atomic<bool> has_sample_ = false;  // While it is true, only the polling thread uses sample_.

@@ -5,18 +5,16 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "core/stream_name.hpp"
-#include "feed/live/clock_probe.hpp"
-#include "feed/live/live_format.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
 
 constexpr int kMaxReceiveCount = 4;  // For each socket, in one call of answer_probes.
 
-std::size_t count_datagram_updates(std::uint32_t mtu) {
+std::size_t get_max_datagram_size(std::uint32_t mtu) {
   if (mtu < 576 || mtu > 9000) throw std::invalid_argument(fmt::format("mtu={} must be 576 to 9000", mtu));
-  return (ClusterConfig{.mtu = mtu}.get_max_datagram_size() - sizeof(FeedDatagramHeader)) / sizeof(Update);
+  return ClusterConfig{.mtu = mtu}.get_max_datagram_size();
 }
 
 // True if a line has a usable interface with another address than `address`.
@@ -34,7 +32,8 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
                             .source_address = feed.sender_addresses.at(0),
                             .mtu = cluster.mtu,
                             .multicast_ttl = cluster.multicast_ttl,
-                            .send_buffer_bytes = cluster.socket_buffer_bytes};
+                            .send_buffer_bytes = cluster.socket_buffer_bytes,
+                            .keys = cluster.feed_keys};
   for (const auto& [line, interface_name] :
        {std::pair(feed.line_a, feed.line_a_interface), std::pair(feed.line_b, feed.line_b_interface)}) {
     if (line.port == 0) continue;
@@ -49,12 +48,10 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
 }
 
 LineSender::LineSender(const LineSenderOptions& options)
-    : stream_id_(get_stream_id(options.stream)),
-      destinations_(options.destinations),
-      datagram_update_count_(count_datagram_updates(options.mtu)),
-      batch_size_(datagram_update_count_ *
-                  std::min(kMaxDatagramsPerSend, kMaxBytesPerSend / get_feed_datagram_size(datagram_update_count_))),
-      buffer_(kMaxBytesPerSend) {
+    : keys_(options.keys),
+      encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu)),
+      clock_codec_({options.stream, keys_}),
+      destinations_(options.destinations) {
   if (destinations_.empty()) throw std::invalid_argument("the feed has no destination");
   for (const Endpoint& destination : destinations_) {
     const auto line =
@@ -72,21 +69,11 @@ LineSender::LineSender(const LineSenderOptions& options)
 }
 
 void LineSender::send(const FeedBatch& message) noexcept {
-  std::size_t sent_count = 0;
+  FeedBatch rest = message;
   do {
-    const std::size_t batch_end = std::min(sent_count + batch_size_, message.updates.size());
-    std::size_t size = 0;
-    do {
-      const auto updates =
-          message.updates.subspan(sent_count, std::min(datagram_update_count_, batch_end - sent_count));
-      size += encode_feed_datagram(
-          {message.session_start_ns, message.first_sequence + sent_count, message.feed_time_ns, 0, updates}, stream_id_,
-          std::span(buffer_).subspan(size), message.feed_time_ns < message.session_start_ns);
-      sent_count += updates.size();
-    } while (sent_count != batch_end);
-    const DatagramBatch batch{std::span(buffer_).first(size), get_feed_datagram_size(datagram_update_count_)};
+    const DatagramBatch batch = encoder_.encode_batch(rest);
     for (std::size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->send(destinations_[index], batch);
-  } while (sent_count != message.updates.size());
+  } while (!rest.updates.empty());
   if (get_statistics().send_errors.get() != error_count_) [[unlikely]]
     follow_interfaces();
 }
@@ -99,13 +86,28 @@ void LineSender::answer_probes(std::int64_t session_start_ns,
       result = socket->receive();
       for (const auto& [batch, source] : result.batches) {
         const auto bytes = batch.bytes.last(std::min(batch.bytes.size(), batch.datagram_size));
-        const std::optional<SourceClockSample> probe = decode_clock_datagram(bytes, stream_id_);
-        if (!probe || probe->source_time_ns != 0) continue;
-        const ClockDatagram reply =
-            encode_clock_datagram({session_start_ns, probe->probe_time_ns, get_source_time_ns()}, stream_id_);
+        const std::optional<ClockMessage> probe = clock_codec_.decode_message(bytes, MessageType::kClockProbe);
+        if (!probe) continue;
+        const auto reply = clock_codec_.encode_message({{.type = MessageType::kClockReply},
+                                                        probe->nonce,
+                                                        probe->probe_time_ns,
+                                                        session_start_ns,
+                                                        get_source_time_ns()});
         socket->send(source, {reply, reply.size()});
       }
     }
+  }
+  if (keys_ && get_time_ns() >= next_reload_ns_) reload_keys();
+}
+
+void LineSender::reload_keys() noexcept {
+  next_reload_ns_ = get_time_ns() + kSecondNs;
+  try {
+    keys_->reload_keys();
+    has_reload_failed_ = false;
+  } catch (const std::exception& error) {
+    if (!std::exchange(has_reload_failed_, true))
+      get_logger()->warn("the feed's keys stay as they are: {}", error.what());
   }
 }
 

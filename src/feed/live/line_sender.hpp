@@ -9,6 +9,8 @@
 #include <vector>
 
 #include "feed/feed_config.hpp"
+#include "feed/live/clock_probe.hpp"
+#include "feed/live/live_format.hpp"
 #include "furlong/feed_message.hpp"
 #include "protocol/cluster_config.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -23,6 +25,7 @@ struct LineSenderOptions {
   int multicast_ttl = 1;
   int send_buffer_bytes = 0;
   std::vector<std::pair<Endpoint, std::uint32_t>> line_addresses;  // Each replaces source_address for one destination.
+  std::shared_ptr<KeyStore> keys;                                  // Null: datagrams have no tag.
 };
 
 // Both lines of `feed`, each from the sender address of its interface, or else from the first one.
@@ -38,20 +41,23 @@ class LineSender {
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
   void send(const FeedBatch& message) noexcept;
   // Replies to the waiting clock probes. get_source_time_ns is called after each has been received.
+  // Once a second it also reloads the keys, since a sender has no other occasion for that.
   void answer_probes(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
 
-  // The most updates that one system call carries. Messages of this size give the highest rate.
-  [[nodiscard]] std::size_t get_batch_size() const noexcept { return batch_size_; }
+  // Messages of this many updates typically take one system call, and larger ones raise the rate little.
+  [[nodiscard]] static constexpr std::size_t get_batch_size() noexcept { return 2048; }
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return sockets_.front()->get_statistics(); }
 
  private:
   void follow_interfaces() noexcept;
+  void reload_keys() noexcept;
 
-  std::uint64_t stream_id_;
+  std::shared_ptr<KeyStore> keys_;
+  std::int64_t next_reload_ns_ = 0;
+  bool has_reload_failed_ = false;
+  FeedEncoder encoder_;
+  ClockCodec clock_codec_;
   std::vector<Endpoint> destinations_;
-  std::size_t datagram_update_count_;
-  std::size_t batch_size_;
-  std::vector<std::byte> buffer_;
   std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
   std::uint64_t error_count_ = 0;
   std::int64_t next_follow_ns_ = 0;

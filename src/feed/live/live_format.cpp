@@ -1,89 +1,124 @@
 #include "feed/live/live_format.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 
 #include "core/enum_name.hpp"
-#include "core/unaligned.hpp"
 #include "feed/trace.hpp"
+#include "protocol/cluster_config.hpp"
 #include "segment/feed_order.hpp"
-#include "wire/wire.hpp"
 
 namespace furlong {
 namespace {
 
-std::uint32_t compute_feed_checksum(std::span<const std::byte> datagram) noexcept {
-  return static_cast<std::uint32_t>(hash_bytes(datagram.subspan(offsetof(FeedDatagramHeader, version))));
+constexpr std::array<char, 4> kEarlierFormatMagic{'F', 'U', 'R', 'F'};
+
+FeedDropReason check_header(const FeedDatagramHeader& header) noexcept {
+  if (header.header.type != MessageType::kFeedFrame && header.header.type != MessageType::kFeedRecords)
+    return FeedDropReason::kUnsupported;
+  if (header.update_count > kMaxFrameUpdateCount || header.first_sequence == 0 ||
+      header.first_sequence >= kMaxFeedSequence - header.update_count) {
+    return FeedDropReason::kMalformed;
+  }
+  const std::int64_t min_time_ns = header.is_backlog != 0 ? kMinFeedTimeNs : header.session_start_ns;
+  const bool has_valid_times = header.session_start_ns >= kMinFeedTimeNs && header.feed_time_ns >= min_time_ns &&
+                               std::max(header.session_start_ns, header.feed_time_ns) < kMaxFeedTimeNs;
+  return has_valid_times ? FeedDropReason::kNone : FeedDropReason::kSessionStart;
 }
 
 }  // namespace
 
 std::string_view describe_reason(FeedDropReason reason) noexcept {
-  return select_name(reason,
-                     {"none", "its magic number, size or sequence is not that of a feed datagram",
-                      "it has live feed format 1; upgrade its sender to format 2 (CHANGELOG.md, 0.3.0)",
-                      "its format version is not 2 or 3", "its checksum is wrong",
-                      "it belongs to another stream; the sender must use the same stream name",
-                      "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
-                      "its source address is not in feed.sender_addresses"});
+  return select_name(
+      reason, {"none", "its size, sequence or updates are not those of a feed datagram",
+               "it has another format than 6; upgrade its sender (CHANGELOG.md, 0.4.0)", "its checksum is wrong",
+               "it belongs to another stream or protocol; the sender must use the same stream name",
+               "it is not authenticated by the feed's key; give the sender and the publishers the same key, or none",
+               "it has a message type or a required flag that this release does not know",
+               "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
+               "its source address is not in feed.sender_addresses"});
 }
 
-std::size_t encode_feed_datagram(const FeedBatch& message, std::uint64_t stream_id, std::span<std::byte> bytes,
-                                 bool is_backlog) noexcept {
-  const FeedDatagramHeader header{.version = is_backlog ? kBacklogDatagramVersion : kFeedDatagramVersion,
-                                  .update_count = static_cast<std::uint16_t>(message.updates.size()),
-                                  .stream_id = static_cast<std::uint32_t>(stream_id),
-                                  .session_start_ns = message.session_start_ns,
-                                  .first_sequence = message.first_sequence,
-                                  .feed_time_ns = message.feed_time_ns};
-  const auto datagram = bytes.first(get_feed_datagram_size(message.updates.size()));
-  std::memcpy(datagram.data(), &header, sizeof(header));
-  std::ranges::copy(std::as_bytes(message.updates), datagram.begin() + sizeof(header));
-  const std::uint32_t checksum = compute_feed_checksum(datagram);
-  std::memcpy(&datagram[offsetof(FeedDatagramHeader, checksum)], &checksum, sizeof(checksum));
-  return datagram.size();
+FeedEncoder::FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size)
+    : datagram_size_(max_datagram_size),
+      buffer_(get_max_datagram_count(datagram_size_) * datagram_size_),
+      envelope_writer_(options) {}
+
+DatagramBatch FeedEncoder::encode_batch(FeedBatch& message) noexcept {
+  std::size_t size = 0;
+  do {
+    FeedDatagramHeader header{.session_start_ns = message.session_start_ns,
+                              .first_sequence = message.first_sequence,
+                              .feed_time_ns = message.feed_time_ns,
+                              .is_backlog = message.feed_time_ns < message.session_start_ns ? 1U : 0U,
+                              .base_source_time_ns = message.updates.empty() ? 0 : message.updates[0].source_time_ns};
+    std::span<std::byte> datagram = std::span(buffer_).subspan(size, datagram_size_);
+    frame_encoder_.begin_frame(datagram.subspan(sizeof(header)), {0, header.base_source_time_ns});
+    header.update_count = static_cast<std::uint32_t>(frame_encoder_.add_updates(message.updates));
+    message.updates = message.updates.subspan(header.update_count);
+    message.first_sequence += header.update_count;
+    datagram = datagram.first(sizeof(header) + frame_encoder_.finish_frame(!message.updates.empty()));
+    write_unaligned(datagram, 0, header);
+    envelope_writer_.seal_datagram(datagram, sizeof(header));
+    size += datagram.size();
+  } while (!message.updates.empty() && size != buffer_.size());
+  return {std::span(buffer_).first(size), datagram_size_};
 }
 
-FeedDropReason decode_feed_header(std::span<const std::byte> bytes, std::uint64_t stream_id,
-                                  FeedBatch& datagram) noexcept {
-  if (bytes.size() < offsetof(FeedDatagramHeader, update_count) ||
-      read_unaligned<std::array<char, 4>>(bytes, 0) != kFeedDatagramMagic) {
-    return FeedDropReason::kMalformed;
+FeedDecoder::FeedDecoder(const EnvelopeOptions& options)
+    : envelope_reader_(options), updates_(kMaxFrameUpdateCount + kFrameSlackCount) {}
+
+FeedDropReason FeedDecoder::decode_datagram(std::span<const std::byte> bytes, FeedBatch& datagram) noexcept {
+  FeedDropReason reason = decode_header(bytes, datagram);
+  if (reason == FeedDropReason::kNone) reason = verify_datagram(bytes);
+  return reason == FeedDropReason::kNone ? decode_updates(bytes) : reason;
+}
+
+FeedDropReason FeedDecoder::decode_header(std::span<const std::byte> bytes, FeedBatch& datagram) noexcept {
+  if (!envelope_reader_.has_expected_header(bytes)) [[unlikely]] {
+    const bool has_earlier_format =
+        bytes.size() >= kEarlierFormatMagic.size() && read_unaligned<std::array<char, 4>>(bytes) == kEarlierFormatMagic;
+    return has_earlier_format ? FeedDropReason::kVersion : verify_datagram(bytes);
   }
-  // Before the size, because a heartbeat of format 1 is shorter than this header.
-  const auto version = read_unaligned<std::uint16_t>(bytes, offsetof(FeedDatagramHeader, version));
-  if (version != kFeedDatagramVersion && version != kBacklogDatagramVersion)
-    return version == 1 ? FeedDropReason::kVersion1 : FeedDropReason::kVersion;
-  // A datagram is misaligned only if it was coalesced with malformed ones.
-  if (bytes.size() < sizeof(FeedDatagramHeader) || std::bit_cast<std::uintptr_t>(bytes.data()) % alignof(Update) != 0) {
-    return FeedDropReason::kMalformed;
+  const auto header = read_fixed_part<FeedDatagramHeader>(bytes);
+  if (const FeedDropReason reason = check_header(header); reason != FeedDropReason::kNone) [[unlikely]] {
+    const FeedDropReason envelope_reason = verify_datagram(bytes);
+    return envelope_reason != FeedDropReason::kNone ? envelope_reason : reason;
   }
-  const auto header = read_unaligned<FeedDatagramHeader>(bytes, 0);
-  if (header.update_count > kMaxFeedDatagramUpdates || bytes.size() != get_feed_datagram_size(header.update_count) ||
-      header.first_sequence == 0 || header.first_sequence >= kMaxFeedSequence - header.update_count) {
-    return FeedDropReason::kMalformed;
-  }
-  if (header.stream_id != static_cast<std::uint32_t>(stream_id)) return FeedDropReason::kStream;
-  // Admission compares a new session's start with this host's wall clock.
-  const std::int64_t min_time_ns = version == kBacklogDatagramVersion ? kMinFeedTimeNs : header.session_start_ns;
-  if (header.session_start_ns < kMinFeedTimeNs || header.feed_time_ns < min_time_ns ||
-      std::max(header.session_start_ns, header.feed_time_ns) >= kMaxFeedTimeNs) {
-    return FeedDropReason::kSessionStart;
-  }
-  const auto* const updates = reinterpret_cast<const Update*>(bytes.subspan(sizeof(header)).data());
-  datagram = {header.session_start_ns, header.first_sequence, header.feed_time_ns, 0, {updates, header.update_count}};
+  datagram = {header.session_start_ns, header.first_sequence, header.feed_time_ns, 0,
+              std::span(updates_).first(header.update_count)};
   return FeedDropReason::kNone;
 }
 
-bool has_valid_feed_checksum(std::span<const std::byte> bytes) noexcept {
-  return read_unaligned<std::uint32_t>(bytes, offsetof(FeedDatagramHeader, checksum)) == compute_feed_checksum(bytes);
+FeedDropReason FeedDecoder::verify_datagram(std::span<const std::byte> bytes) noexcept {
+  switch (envelope_reader_.verify_datagram(bytes)) {
+    case EnvelopeStatus::kValid:
+      return FeedDropReason::kNone;
+    case EnvelopeStatus::kForeign:
+      return FeedDropReason::kStream;
+    case EnvelopeStatus::kOtherVersion:
+      return FeedDropReason::kVersion;
+    case EnvelopeStatus::kUnauthenticated:
+      return FeedDropReason::kUnauthenticated;
+    case EnvelopeStatus::kUnsupported:
+      return FeedDropReason::kUnsupported;
+    case EnvelopeStatus::kMalformed:
+      break;
+  }
+  return envelope_reader_.has_expected_header(bytes) ? FeedDropReason::kChecksum : FeedDropReason::kMalformed;
 }
 
-FeedDropReason decode_feed_datagram(std::span<const std::byte> bytes, std::uint64_t stream_id,
-                                    FeedBatch& datagram) noexcept {
-  const FeedDropReason reason = decode_feed_header(bytes, stream_id, datagram);
-  return reason != FeedDropReason::kNone || has_valid_feed_checksum(bytes) ? reason : FeedDropReason::kChecksum;
+FeedDropReason FeedDecoder::decode_updates(std::span<const std::byte> bytes) noexcept {
+  const auto header = read_fixed_part<FeedDatagramHeader>(bytes);
+  const std::span<const std::byte> payload = get_payload(bytes);
+  if (header.header.type == MessageType::kFeedFrame) [[likely]] {
+    const FrameStatus status = frame_decoder_.decode_frame(
+        payload, header.update_count, {0, header.base_source_time_ns}, UINT32_MAX, updates_.data());
+    return status != FrameStatus::kMalformed ? FeedDropReason::kNone : FeedDropReason::kMalformed;
+  }
+  if (payload.size() != header.update_count * sizeof(Update)) return FeedDropReason::kMalformed;
+  std::ranges::copy(payload, std::as_writable_bytes(std::span(updates_)).begin());
+  return FeedDropReason::kNone;
 }
 
 }  // namespace furlong

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/stream_name.hpp"
 #include "feed/wall_clock.hpp"
 #include "metrics/path_status.hpp"
 #include "os/logger.hpp"
@@ -28,12 +27,12 @@ std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostC
 }
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters)
-    : stream_id_(get_stream_id(cluster.stream)),
+    : decoder_({cluster.stream, cluster.feed_keys}),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       max_deferral_ns_(cluster.max_age_ns / 4),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns) {
-  if (cluster.feed_clock == FeedClock::kProbed) prober_.emplace(stream_id_);
+  if (cluster.feed_clock == FeedClock::kProbed) prober_.emplace(EnvelopeOptions{cluster.stream, cluster.feed_keys});
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
     options.is_coalescing_delay_allowed = false;
@@ -91,15 +90,15 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
         batch.bytes.subspan(line.batch_offset, std::min(batch.datagram_size, batch.bytes.size() - line.batch_offset));
     FeedBatch datagram;
     FeedDropReason reason = std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end()
-                                ? decode_feed_header(bytes, stream_id_, datagram)
+                                ? decoder_.decode_header(bytes, datagram)
                                 : FeedDropReason::kSender;
     is_new = reason == FeedDropReason::kNone && !arbiter_.is_repeat(datagram);
     // Of a healthy line's repeats, only the first of each coalesced batch is verified.
-    if ((is_new || (reason == FeedDropReason::kNone && (line.batch_offset == 0 || line.has_corruption))) &&
-        !has_valid_feed_checksum(bytes)) {
-      reason = FeedDropReason::kChecksum;
-      line.has_corruption = true;
+    if (is_new || (reason == FeedDropReason::kNone && (line.batch_offset == 0 || line.has_corruption))) {
+      reason = decoder_.verify_datagram(bytes);
+      line.has_corruption = line.has_corruption || reason != FeedDropReason::kNone;
     }
+    if (is_new && reason == FeedDropReason::kNone) reason = decoder_.decode_updates(bytes);
     if (reason == FeedDropReason::kNone) [[likely]] {
       datagram.arrival_time_ns = std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;

@@ -59,7 +59,7 @@ class UdpSource final : public FeedSource {
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
     bool has_new_data = false;               // In its last turn.
-    bool has_corruption = false;             // A checksum has been wrong.
+    bool has_corruption = false;             // A checksum or a tag has been wrong.
     PathCounters* path = nullptr;
   };
 
@@ -71,7 +71,7 @@ class UdpSource final : public FeedSource {
   void count_drop(FeedDropReason reason, const Endpoint& source) noexcept;
   [[nodiscard]] std::int64_t get_scanned_time_ns(std::int64_t now_ns) const noexcept;
 
-  std::uint64_t stream_id_;
+  FeedDecoder decoder_;
   std::vector<std::uint32_t> sender_addresses_;
   Counters* counters_;
   std::int64_t max_deferral_ns_;

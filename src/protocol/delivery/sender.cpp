@@ -34,7 +34,10 @@ std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, 
 }  // namespace
 
 Sender::Sender(const HostContext& context, const SegmentView& view)
-    : context_(context), view_(view), decoder_(context.config, *decoder_counters_), encoder_(context.config) {
+    : context_(context),
+      view_(view),
+      decoder_(context.config, context.host_index, *decoder_counters_),
+      encoder_(context.config) {
   destinations_.reserve(ClusterConfig::kMaxHostCount);
 }
 

@@ -22,7 +22,7 @@ constexpr std::int64_t kMinBacklogAgeNs = 2 * kMillisecondNs;
 Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
     : context_(context),
       writer_(writer),
-      decoder_(context.config, context.counters),
+      decoder_(context.config, context.host_index, context.counters),
       servers_(context),
       prober_(context, servers_),
       queue_delay_(context.config.clock_drift_ppm),
@@ -129,7 +129,7 @@ void Receiver::measure_path(const DatagramBatch& batch, PathCounters& path) cons
   if (batch.bytes.size() < sizeof(DataHeader)) return;
   const auto header = read_unaligned<DataHeader>(batch.bytes);
   if (header.header.type != MessageType::kLive || header.header.epoch != epoch_) return;
-  path.record_delivery(1 + (batch.bytes.size() - sizeof(DataHeader)) / kWireRecordSize,
+  path.record_delivery(1 + (batch.bytes.size() - sizeof(DataHeader)) / kTypicalPackedUpdateSize,
                        !is_synchronized_ || header.base.origin_time_ns >=
                                                 writer_.get_state().origin_time_ns - context_.config.max_age_ns);
 }
@@ -468,8 +468,9 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
 void Receiver::check_paced_repair(std::int64_t now_ns) noexcept {
   std::uint64_t missing_size = 0;
   if (is_synchronized_ && requester_.is_paced()) {
-    window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)},
-                                   [&](const Range& hole) { missing_size += hole.get_size() * kWireRecordSize; });
+    window_.get_held().visit_holes(
+        {find_hole(), std::max(find_hole(), highest_live_sequence_)},
+        [&](const Range& hole) { missing_size += hole.get_size() * kTypicalPackedUpdateSize; });
   }
   if (missing_size <= writer_.get_state().instrument_count * kTypicalEncodedStateSize) return catch_up_.cancel();
   if ((catch_up_.is_active() || requester_.has_overrun()) && !catch_up_.check_progress(missing_size, now_ns))

@@ -37,7 +37,7 @@ Requester::Requester(const HostContext& context, ServerDirectory& servers, const
       servers_(servers),
       queue_delay_(queue_delay),
       server_timeout_(servers.get_servers().size()),
-      window_(context.config.get_max_datagram_size() - sizeof(ChunkHeader)) {
+      window_(context.config.get_max_datagram_size() - kFixedSize<ChunkHeader>) {
   requests_.reserve(kMaxOutstandingCount);
 }
 
@@ -134,7 +134,7 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
   if (!requests_.empty() && requests_.front().is_answered && !requests_.front().is_bulk()) {
     server_index_ = servers_.select_server(now_ns);
   }
-  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kWireRecordSize};
+  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kTypicalPackedUpdateSize};
   if (is_paced()) {
     const std::uint64_t missing_size = transfer.get_missing_size(expected);
     if (may_displace_live_data) window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);

@@ -36,7 +36,7 @@ void validate_segment(const SegmentView& view, const ClusterConfig& config) {
 RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& provider)
     : context_(context),
       provider_(provider),
-      decoder_(context.config, context.counters),
+      decoder_(context.config, context.host_index, context.counters),
       output_(context, segment_),
       repairs_(context.config, context.get_host().ring_slots, output_),
       snapshots_(context, output_),

@@ -33,7 +33,7 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
   // No host holds more than its window, so none needs more.
   const Range limits{first_sequence, first_sequence + window_size_};
   requested_end_ = std::max(requested_end_, request.ranges[request.range_count - 1].end);
-  output_.schedule_request(scheduler_, host_index, request, limits, kWireRecordSize, now_ns,
+  output_.schedule_request(scheduler_, host_index, request, limits, kTypicalPackedUpdateSize, now_ns,
                            first_sequence + kMaxSharedLossDistance > head.next_sequence);
 }
 

@@ -153,8 +153,7 @@ class RowKernel : Lanes<Width> {
     Base::store(&rows.words[1][index], get_carry(second.bits, first.width) | select(is_high, third_low, third_high));
     Base::store(&rows.words[2][index], third_high & is_high);
     Base::store(&rows.descriptors[index], control | (is_extended & 1U << kExtendedControlBit) |
-                                              (position + third.width + 7) >> 3U << 8U | fields.origin_offset << 16U |
-                                              fields.values[kOriginField] << 32U);
+                                              (position + third.width + 7) >> 3U << 8U | fields.origin_offset << 32U);
   }
 
   template <RecordType Type>
@@ -236,15 +235,16 @@ class RowKernel : Lanes<Width> {
     take_field(third, kBidSizeField);
     take_field(third, kAskSizeField);
 
-    // An extended row starts with the origin's difference in 16 bits, four sizes of 4 bits, and the source time's
-    // difference as a zigzag code of the first of those sizes.
+    // An extended row starts with 3 bytes of sizes, then the origin's difference and the source time's zigzag code.
     const Vector is_extended = test_bit(shape.control, kExtendedControlBit);
-    const Vector half_width = words[0] >> 14U & 60U;
-    const Vector time_code =
-        (words[0] >> 32U | words[1] << 32U) & ~(broadcast(~std::uint64_t{0}) << half_width << half_width);
+    const Vector origin_width = words[0] << 3U & 56U;
+    const Vector half_time_width = words[0] >> 2U & 60U;
+    const Vector time_code = extract_word(words[0], words[1], (origin_width + 24) & 63U) &
+                             ~(broadcast(~std::uint64_t{0}) << half_time_width << half_time_width);
     fields.values[kTimeField] =
         select(is_extended, time_code >> 1U ^ test_bit(time_code, 0), fields.values[kTimeField]);
-    fields.values[kOriginField] = select(is_extended, words[0], fields.values[kOriginField]);
+    fields.values[kOriginField] =
+        select(is_extended, get_low_bits(words[0] >> 24U, origin_width), fields.values[kOriginField]);
     fields.instrument_id &= ~is_extended;
     return fields;
   }

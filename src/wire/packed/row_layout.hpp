@@ -29,7 +29,7 @@ inline constexpr unsigned kMaxIdWidth = 24;
 inline constexpr std::uint8_t kMaxFieldWidths[kLayoutFieldCount] = {10, 31, 47, 32, 20};
 inline constexpr bool kIsWideSigned[kLayoutFieldCount] = {false, true, true, true, false};
 inline constexpr std::size_t kMaxCompactRowSize = 24;
-inline constexpr std::size_t kMaxExtendedRowSize = 44;
+inline constexpr std::size_t kMaxExtendedRowSize = 47;
 
 // The value is the divisor 2^(exponents % 16) * 5^(exponents / 16), times an integer of `width` bits.
 struct FieldEncoding {
@@ -63,7 +63,7 @@ struct RowConstants {
 
 // Origin times are offsets from the frame's base in these units, rounded down and saturating.
 inline constexpr unsigned kOriginUnitBits = 6;
-inline constexpr std::uint64_t kMaxOriginOffset = 0xFFFF;
+inline constexpr std::uint64_t kMaxOriginOffset = 0xFFFF'FFFF;
 
 // The times of the update before the next row. A row has the differences from them.
 struct RowTimes {
@@ -83,8 +83,7 @@ inline constexpr std::size_t kRowBlockSize = 64;
 // Up to kRowBlockSize rows.
 struct alignas(64) EncodedRows {
   std::uint64_t words[3][kRowBlockSize];  // Of a compact row. An extended row has its time difference in word 0.
-  // Bits 0 to 7: the control byte. 8 to 15: a compact row's size. 16 to 31: the origin offset, and from 32 its
-  // difference.
+  // Bits 0 to 7: the control byte. 8 to 15: a compact row's size. 32 to 63: the origin offset.
   std::uint64_t descriptors[kRowBlockSize];
 };
 

@@ -6,6 +6,8 @@ from typing import TypeVar
 
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
+from support.envelope import replace_checksum
+
 from .market import DEFINITION, EVENT_FIELDS, QUOTE, REFRESH_FLAG, STATUS, Session, encode_datagram
 from .sender import Sender
 
@@ -232,8 +234,9 @@ class FeedMistakes:
 
     def run_send_other_version(self) -> Steps:
         datagram = encode_datagram(self.session.start_ns, self.session.next_sequence, self.session.feed_time_ns,
-                                   self.make_false_updates(), self.choose_variant([0, 1, 3]))
-        self.sender.send_datagram(0, datagram)
+                                   self.make_false_updates())
+        version = bytes([self.choose_variant([0, 5, 7])])
+        self.sender.send_datagram(0, replace_checksum(datagram[:2] + version + datagram[3:]))
         yield 0
 
     def run_start_wrong_session(self) -> Steps:

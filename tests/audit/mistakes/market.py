@@ -1,12 +1,12 @@
 """The true value of each symbol's fields, and feed sessions that encode them as docs/feeds.md describes."""
 
-import ctypes
 import itertools
 import random
 import struct
 import time
 from collections.abc import Iterator
-from functools import reduce
+
+from support.live_feed import MAX_UPDATE_COUNT, FeedWriter
 
 SYMBOLS = [f"{letter}{digit}".ljust(24 if digit == 0 else 0, ".") for letter in "ABCD" for digit in range(8)]
 LISTED_COUNT = 24
@@ -16,24 +16,16 @@ FIELDS = (*EVENT_FIELDS, "volume")
 QUOTE, TRADE, STATUS, DEFINITION, TRADE_SUMMARY = range(1, 6)
 FIRST_USER_KIND, USER_LAYOUT = 16, "<3Q"
 END_OF_EVENT_FLAG, REFRESH_FLAG = 1, 2
-SNAPSHOT_VERSION = 0x8000  # kSnapshotVersion of live_feed.hpp.
+SNAPSHOT_TYPE = 255  # kSnapshotType of live_feed.hpp.
 NO_PRICE = 2**63 - 1
 ABSENT = "-"  # No value may be fresh.
-STREAM_HASH = reduce(lambda value, byte: (value ^ byte) * 0x100000001B3 % 2**64, b"audit", 0xCBF29CE484222325) % 2**32
 Value = tuple[int, ...]  # Empty: absent.
 
-compute_xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-compute_xxh3.argtypes, compute_xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint32
+encode_datagram = FeedWriter("audit").encode_datagram
 
 
 def format_value(value: Value) -> str:
     return ",".join(map(str, value)) or ABSENT
-
-
-def encode_datagram(start_ns: int, sequence: int, feed_time_ns: int, updates: list[bytes], version: int = 2) -> bytes:
-    header = struct.pack("<HHIqQq", version, len(updates), STREAM_HASH, start_ns, sequence, feed_time_ns)
-    body = header + b"".join(updates)
-    return b"FURF" + struct.pack("<I", compute_xxh3(body, len(body))) + body
 
 
 class Market:
@@ -137,7 +129,7 @@ class Session:
         for symbol in self.ids:
             self.add_refresh(symbol)
         updates, self.unsent_updates = self.unsent_updates, []
-        return encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates, SNAPSHOT_VERSION)
+        return encode_datagram(self.start_ns, self.next_sequence, self.feed_time_ns, updates, SNAPSHOT_TYPE)
 
     def take_datagrams(self) -> Iterator[tuple[int, bytes]]:
         """Yields (line index, datagram) for the unsent updates, or for a heartbeat."""
@@ -145,7 +137,7 @@ class Session:
         sequence = self.next_sequence + (0 if updates else self.heartbeat_error)
         self.next_sequence += len(updates)
         feed_time_ns = self.advance_feed_time()
-        for line_index, count in enumerate(() if self.is_muted else (35, 31)):
+        for line_index, count in enumerate(() if self.is_muted else (MAX_UPDATE_COUNT, 31)):
             for index in range(0, len(updates) or 1, count):
                 part = updates[index:index + count]
                 if line_index == 1:

@@ -4,6 +4,7 @@
 
 #include <stdexcept>
 
+#include "config/key_file.hpp"
 #include "feed/live/line_sender.hpp"
 #include "furlong/publisher.hpp"
 #include "scenario/records/process.hpp"
@@ -69,6 +70,10 @@ std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int6
                                    .source_address = parse_address(options.source_address),
                                    .mtu = options.mtu,
                                    .send_buffer_bytes = 16 << 20};
+  if (!options.key_path.empty()) {
+    sender_options.keys = std::make_shared<KeyStore>(kFeedKeyPurpose, options.stream,
+                                                     [path = options.key_path] { return read_key_file(path); });
+  }
   for (const std::string& text : options.destinations) {
     const sockaddr_in endpoint = parse_endpoint(text);
     sender_options.destinations.push_back({ntohl(endpoint.sin_addr.s_addr), ntohs(endpoint.sin_port)});

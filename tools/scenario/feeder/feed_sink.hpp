@@ -35,6 +35,7 @@ struct UdpSinkOptions {
   std::string source_address = "127.0.0.1";
   std::vector<std::string> destinations;  // ADDRESS:PORT.
   std::uint32_t mtu = 1500;
+  std::string key_path;  // Empty: no authentication.
 };
 
 [[nodiscard]] std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int64_t max_age_ns);

@@ -21,6 +21,7 @@ from .configuration import (
     make_subscriber_options,
 )
 from .hosts import Host, connect_hosts, create_host, limit_link
+from .keys import add_key_file, make_feeder_key_options
 from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
@@ -89,7 +90,9 @@ class Cluster:
         for name, group in topology.hosts.items():
             limit_link(self.hosts[name], group.send_bytes_per_second, group.receive_bytes_per_second)
         self.config_path = directory / "cluster.toml"
-        self.config_path.write_text(tomli_w.dumps(self.make_config()))
+        config = add_key_file(self.make_config(), directory)
+        self.feeder_key_options = make_feeder_key_options(config)
+        self.config_path.write_text(tomli_w.dumps(config))
         self.processes = {
             name: Process(name, directory, partial(self.make_command, plan), self.record_crash, self.placements[name])
             for name, plan in topology.processes.items()
@@ -161,6 +164,7 @@ class Cluster:
             f"--source-address={self.hosts[FEED_HOST].address}",
             f"--mtu={get_mtu(self.scenario.cluster)}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",
+            *self.feeder_key_options,
         ]
         if self.is_multicast_feed:
             line_index = self.topology.list_processes("feeder").index(plan)

@@ -47,6 +47,17 @@ std::array<sock_filter, 9> make_endpoint_filter(const sockaddr_in& endpoint) {
   }};
 }
 
+// The datagrams of a batch have one size, except for the last. The second starts where the stream id recurs.
+FeedDatagramHeader read_last_header(std::span<const std::byte> batch) {
+  const auto stream_id = batch.subspan(offsetof(WireHeader, stream_id), sizeof(WireHeader::stream_id));
+  const auto rest = batch.subspan(sizeof(FeedDatagramHeader));
+  const auto* const next =
+      static_cast<const std::byte*>(memmem(rest.data(), rest.size(), stream_id.data(), stream_id.size()));
+  const std::size_t datagram_size = next != nullptr ? next - stream_id.data() : batch.size();
+  return read_unaligned<FeedDatagramHeader>(
+      batch, (batch.size() - sizeof(FeedDatagramHeader)) / datagram_size * datagram_size);
+}
+
 // A packet socket leaves the publisher's socket alone on its group. With a second UDP socket there, the kernel would
 // allocate a route for each datagram, and free those in batches that stall the receiving CPU for milliseconds.
 class LineTap {
@@ -65,28 +76,26 @@ class LineTap {
                "binding line=" + endpoint);
   }
 
-  // Reads only the first header of each batch. The datagrams of a batch have one size, except for the last.
   void record_arrivals(std::int64_t wall_clock_offset_ns, TimeSamples& samples) const {
+    std::array<std::byte, kMaxBytesPerSend> batch;
     while (true) {
       std::array<char, sizeof(iphdr) + sizeof(udphdr)> prefix{};
-      FeedDatagramHeader header;
-      std::array<iovec, 2> buffers{{{prefix.data(), prefix.size()}, {&header, sizeof(header)}}};
+      std::array<iovec, 2> buffers{{{prefix.data(), prefix.size()}, {batch.data(), batch.size()}}};
       alignas(cmsghdr) std::array<char, 128> control{};
       msghdr message{.msg_iov = buffers.data(),
                      .msg_iovlen = buffers.size(),
                      .msg_control = control.data(),
                      .msg_controllen = control.size()};
-      const ssize_t result = recvmsg(socket_.get(), &message, MSG_TRUNC);
+      const ssize_t result = recvmsg(socket_.get(), &message, 0);
       if (result < 0) return;
-      if (static_cast<std::size_t>(result) <= prefix.size() + sizeof(header)) continue;
-      const std::size_t size = static_cast<std::size_t>(result) - prefix.size();
-      const std::size_t datagram_count = (size - 1) / get_feed_datagram_size(header.update_count) + 1;
-      const std::size_t update_count = (size - datagram_count * sizeof(header)) / sizeof(Update);
+      if (static_cast<std::size_t>(result) <= prefix.size() + sizeof(FeedDatagramHeader)) continue;
+      const auto header = read_unaligned<FeedDatagramHeader>(batch);
+      const FeedDatagramHeader last = read_last_header(std::span(batch).first(result - prefix.size()));
       for (cmsghdr* item = CMSG_FIRSTHDR(&message); item != nullptr; item = CMSG_NXTHDR(&message, item)) {
         if (item->cmsg_level != SOL_SOCKET || item->cmsg_type != SCM_TIMESTAMPNS) continue;
         timespec time{};
         std::memcpy(&time, CMSG_DATA(item), sizeof(time));
-        samples.record_time(header.first_sequence, header.first_sequence + update_count - 1,
+        samples.record_time(header.first_sequence, last.first_sequence + last.update_count - 1,
                             time.tv_sec * kSecondNs + time.tv_nsec - wall_clock_offset_ns);
       }
     }

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from ..configuration import Config, get_mtu, make_subscriber_options
+from ..keys import make_feeder_key_options
 from ..processes import FEEDER_FINISHED, Incarnation, Process, Word
 from ..scenario import ReaderGroup
 from ..system import SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, run_command
@@ -103,6 +104,7 @@ def make_udp_options(config: Config, plan: FeedPlan) -> list[str]:
         f"--stream={config['stream']}",
         f"--source-address={config['feed']['sender_addresses'][0]}",
         f"--mtu={get_mtu(config)}",
+        *make_feeder_key_options(config),
         f"--min-send-interval-ns={plan.min_send_interval_ns}",
         f"--idle-sleep-ns={plan.min_send_interval_ns or plan.max_age_ns // 100}",
         *(f"--udp={host['address']}:{port}" for host in publishers for port in ports),

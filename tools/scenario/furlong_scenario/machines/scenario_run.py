@@ -10,6 +10,7 @@ from pathlib import Path
 import tomli_w
 
 from ..configuration import get_base_port, make_cluster_config, make_host_config
+from ..keys import add_key_file
 from ..link_faults import FEED_PORT_OFFSETS
 from ..scenario import Scenario, find_scenario_path, load_scenario
 from ..system import ScenarioError
@@ -61,7 +62,8 @@ def run_machine(arguments: argparse.Namespace, scenario: Scenario, work_director
     ]
     line = f"0.0.0.0:{get_base_port(scenario.cluster) + FEED_PORT_OFFSETS[0]}"
     config_path = work_directory / "cluster.toml"
-    config_path.write_text(tomli_w.dumps(make_cluster_config(scenario, trace, hosts, [line], feed_address)))
+    config = make_cluster_config(scenario, trace, hosts, [line], feed_address)
+    config_path.write_text(tomli_w.dumps(add_key_file(config, work_directory)))
     options = MachineOptions(
         arguments.binary_directory, config_path, output, trace.feeder_options, arguments.clock_port
     )
