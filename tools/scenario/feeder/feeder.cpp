@@ -151,10 +151,16 @@ void Feeder::run_idle_step() {
     send_message({}, now_ns_);
   } else {
     sink_.poll();
+    answer_clock_probes();
     if (options_.idle_sleep_ns > 0) std::this_thread::sleep_for(std::chrono::nanoseconds(options_.idle_sleep_ns));
     read_clock();
   }
   if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
+}
+
+void Feeder::answer_clock_probes() {
+  if (!options_.answers_clock_probes) return;
+  sink_.answer_clock_probes(header_.session_start_ns, options_.wall_clock_offset_ns - clock_offset_ns_);
 }
 
 std::int64_t Feeder::get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept {
@@ -168,6 +174,7 @@ void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_
   header_.last_send_time_ns = begin_time_ns;
   sink_.send({header_.session_start_ns, feed_count - updates.size() + 1, get_feed_time_ns(arrival_time_ns),
               arrival_time_ns + clock_offset_ns_, updates});
+  answer_clock_probes();
   read_clock();
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
   send_times_.record_time(feed_count - updates.size() + 1, feed_count, begin_time_ns);

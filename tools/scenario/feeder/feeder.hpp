@@ -19,6 +19,7 @@ struct FeederOptions {
   // Whether no other feeder sends these updates. The feed time is then the time of the send, and otherwise a function
   // of the schedule, on which all feeders agree.
   bool is_only_source = false;
+  bool answers_clock_probes = false;
   std::int64_t handover_timeout_ns = 0;   // How long an active publisher waits for a standby after a stop request.
   std::int64_t idle_sleep_ns = 0;         // 0: spin.
   std::int64_t min_send_interval_ns = 0;  // For a network that limits packets rather than bytes.
@@ -43,6 +44,7 @@ class Feeder {
   void send_due_updates();
   void record_batch(std::span<const std::int64_t> times_ns, std::int64_t previous_update_time_ns) noexcept;
   void run_idle_step();
+  void answer_clock_probes();
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept;
   void send_message(std::span<const Update> updates, std::int64_t arrival_time_ns);
   void append_window();

@@ -129,7 +129,10 @@ class Cluster:
     def make_config(self) -> Config:
         hosts = [self.make_pinned_host_config(name) for name in self.topology.hosts]
         sender_address = self.hosts[FEED_HOST].address if self.is_udp_feed else None
-        return make_cluster_config(self.scenario, self.trace, hosts, self.lines, sender_address)
+        config = make_cluster_config(self.scenario, self.trace, hosts, self.lines, sender_address)
+        if "age_from" not in config.setdefault("feed", {}):
+            config["feed"].setdefault("max_clock_error", "0s")  # The hosts share one wall clock.
+        return config
 
     def make_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
         host = self.hosts[plan.host_name]

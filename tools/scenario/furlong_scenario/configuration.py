@@ -42,10 +42,8 @@ def make_cluster_config(
     config["stream"] = STREAM
     config.setdefault("max_instruments", max(1 << 17, trace.max_instrument_id + 1))
     config.setdefault("metrics", {"base_port": 0})
-    feed = config.setdefault("feed", {})
-    if "age_from" not in feed:
-        feed.setdefault("max_clock_error", "0s")
     if sender_address is not None:
+        feed = config.setdefault("feed", {})
         feed.update(zip(("line_a", "line_b"), lines), source="udp", sender_addresses=[sender_address])
     return config | {"hosts": hosts}
 

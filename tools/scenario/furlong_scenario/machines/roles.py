@@ -105,6 +105,7 @@ def make_udp_options(config: Config, plan: FeedPlan) -> list[str]:
         f"--source-address={config['feed']['sender_addresses'][0]}",
         f"--mtu={get_mtu(config)}",
         *make_feeder_key_options(config),
+        "--answer-clock-probes",
         f"--min-send-interval-ns={plan.min_send_interval_ns}",
         f"--idle-sleep-ns={plan.min_send_interval_ns or plan.max_age_ns // 100}",
         *(f"--udp={host['address']}:{port}" for host in publishers for port in ports),
