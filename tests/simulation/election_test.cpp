@@ -278,5 +278,16 @@ TEST_F(ElectionWithUntimedHeartbeats, LateFeedsOfBothPublishersCauseNoTakeover) 
   EXPECT_EQ(count_gaps(), 0U);
 }
 
+using LateStandbyWithOtherIds = FailoverFixture<keep_config, FaultKind::kUntimedHeartbeats, FaultKind::kDifferentIds>;
+
+TEST_F(LateStandbyWithOtherIds, DoesNotDisplaceATimelyPublisherAgainAndAgain) {
+  world_.truth.allows_feed_gaps = true;
+  delay_feed(kStandby, 20 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
+  world_.run_for(2 * kSecondNs);
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 1U) << world_.log;
+  EXPECT_EQ(get_count(kPrimary, Counter::kIsActive), 1U);
+}
+
 }  // namespace
 }  // namespace furlong::simulation

@@ -96,6 +96,12 @@ TEST_F(UntimedHeartbeat, KeepsNothingFreshAndCausesNoTakeover) {
   EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);
 }
 
+TEST_F(UntimedHeartbeat, ThatAStandbyMissesMakesItNotReady) {
+  for (int count = 0; count < 500; ++count, run_for(kMillisecondNs))
+    publish_to_hosts(FeedHeartbeat{kWallOriginNs, next_sequence_, kNoFeedTime}, 1U << kPrimary);
+  EXPECT_EQ(get_publisher(kStandby).get_readiness(), StandbyReadiness::kFeedSilent);
+}
+
 TEST_F(UntimedHeartbeat, KeepsPricesFreshWithAgesFromArrival) {
   config_.feed_clock = FeedClock::kArrival;
   send_untimed_heartbeats_for(kSecondNs);

@@ -24,8 +24,7 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
                     (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
       private_session_(make_private_session(context.random.draw_word())),
-      reset_count_(context.host.get_publisher()->get_admission().get_reset_count()),
-      generation_(context.host.get_publisher()->get_admission().get_version().generation) {
+      reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(
       kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
@@ -135,7 +134,7 @@ void FeedHandler::record_progress(const FeedItem& item) {
   Progress& progress = progress_[item.run_index];
   if (item.end_sequence <= progress.end_sequence) return;
   // A publisher cannot know that a jump at the start of a run skipped no update.
-  if (item.first_sequence > progress.end_sequence) {
+  if (std::exchange(has_loss_before_session_, false) || item.first_sequence > progress.end_sequence) {
     progress.first_contiguous_index = std::max<std::uint64_t>(item.begin_index, 1);
     progress.snapshot_sequence.reset();
   }
@@ -224,6 +223,7 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
 // The calls are refused, or the handler reports a loss. It then skips the messages, or passes them without content.
 void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   const auto report_loss = [&] {
+    if (context_.host.get_publisher()->get_admission().get_position().session_id == 0) has_loss_before_session_ = true;
     if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
   };
   const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
@@ -290,12 +290,14 @@ void FeedHandler::load_snapshot(std::uint32_t run_index, std::uint64_t next_sequ
 
 bool FeedHandler::follow_reset() {
   const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
-  const auto [generation, position] = admission.get_version();
-  // In the earlier generation, it may have had to refuse the feed's session.
-  if (std::exchange(generation_, generation) != generation &&
-      std::cmp_not_equal(position.session_id, context_.truth.feed.get_run().get_session_start_ns())) {
-    forget_feed();
+  // A publisher has no message that it refused because of a later session.
+  const std::uint64_t ignored_count = context_.host.get_counters()[Counter::kFeedMessagesIgnored].get();
+  if (std::exchange(ignored_count_, ignored_count) != ignored_count) {
+    std::erase_if(progress_, [&](const auto& entry) {
+      return std::cmp_not_equal(context_.truth.feed.get_run(entry.first).get_session_start_ns(), last_session_id_);
+    });
   }
+  last_session_id_ = admission.get_position().session_id;
   if (std::exchange(reset_count_, admission.get_reset_count()) == admission.get_reset_count()) return false;
   if (arbiter_) arbiter_->forget_positions();
   context_.truth.ages.record_restart(context_.host_index);

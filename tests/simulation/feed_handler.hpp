@@ -70,8 +70,10 @@ class FeedHandler {
   std::int64_t private_session_;
   std::optional<std::uint64_t> first_private_sequence_;  // The feed sequence that it numbers 1.
   std::uint64_t reset_count_;
-  std::uint64_t generation_;
-  std::int64_t forgotten_until_ns_ = 0;  // A local arrival time.
+  std::uint64_t ignored_count_ = 0;
+  std::uint64_t last_session_id_ = 0;     // The publisher's, when ignored_count_ was read.
+  bool has_loss_before_session_ = false;  // It is a feed gap at the start of the next one.
+  std::int64_t forgotten_until_ns_ = 0;   // A local arrival time.
   std::int64_t wall_error_ns_ = 0;
   std::int64_t hold_end_ns_ = 0;
   std::map<std::uint32_t, FeedItem> lowest_items_;          // By run, since the last reset.

@@ -49,5 +49,22 @@ TEST_F(NeededReset, HostRefusesAnEpochWithAnEarlierPosition) {
   expect_reset_is_named_and_works();
 }
 
+TEST_F(NeededReset, OneSufficesForAStandbyWithAWrongSessionAndNoTable) {
+  for (const std::uint32_t host_index : {kPrimary, kStandby}) {
+    hosts_[host_index]->crash_writer(now_ns_ + kMillisecondNs);
+    hosts_[host_index]->crash_server(now_ns_ + kMillisecondNs);
+    hosts_[host_index]->wipe_segment();
+  }
+  run_for(10 * kMillisecondNs);
+  const std::vector updates = make_opening(666);
+  publish_to_hosts(FeedMessage{kWallOriginNs + now_ns_, 1, kWallOriginNs + now_ns_, 0, updates}, 1U << kStandby);
+  run_for(100 * kMillisecondNs);
+  ASSERT_EQ(hosts_[kStandby]->get_position().epoch, Epoch{});
+  hosts_[kPrimary]->reset_feed();
+  send_openings_for(500 * kMillisecondNs, 201);
+  EXPECT_EQ(get_fresh_bid(), 201);
+  EXPECT_TRUE(get_publisher(kStandby).is_ready());
+}
+
 }  // namespace
 }  // namespace furlong::simulation

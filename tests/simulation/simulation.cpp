@@ -73,6 +73,9 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_recovery = index < server_count,
                             .is_relay = index >= publisher_count && index < publisher_count + relay_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
+    // Otherwise the messages of an ordinary step could lap the sender.
+    if (index < publisher_count && kinds.contains(kVariableMessages))
+      config.hosts.back().ring_slots = std::max<std::uint64_t>(config.hosts.back().ring_slots, 64);
   }
   return config;
 }
@@ -296,7 +299,7 @@ void check_completeness(World& world, ReaderChecker& reader) {
                                             world.describe_readers());
   }
   if (has_snapshot) {
-    reader.check_completeness(std::max<std::uint64_t>(run.find_index({0, coverage.complete_from}).value_or(0), 1),
+    reader.check_completeness(run.find_index({0, coverage.complete_from}).value_or(0),
                               "P7: a field of the stream's snapshot is invalid",
                               get_snapshot_symbols(world.feed, coverage.complete_from));
   }

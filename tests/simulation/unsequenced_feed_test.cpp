@@ -254,6 +254,25 @@ TEST_P(OnlyPublisher, OfAReplayTakesNoQuoteBackOnAHostThatWasDown) {
   EXPECT_EQ(get_fresh_bid(), 0);
 }
 
+using RunningReplay = OnlyPublisher;
+
+TEST_F(RunningReplay, KeepsItsTableInTheResetThatAReturningHostNeeds) {
+  start_replay();
+  drop_datagrams(1U << 1U, kAllHosts, 500 * kMillisecondNs);
+  drop_datagrams(kAllHosts, 1U << 1U, 500 * kMillisecondNs);
+  run_market_for(200 * kMillisecondNs);
+  hosts_[kPrimary]->crash_writer(now_ns_ + 10 * kMillisecondNs);
+  hosts_[kPrimary]->wipe_segment();
+  run_market_for(kSecondNs);
+  ASSERT_TRUE(get_publisher(kPrimary).is_active());
+  EXPECT_NE(subscriber_->describe_staleness().find("furlong reset-feed"), std::string::npos)
+      << subscriber_->describe_staleness();
+  hosts_[kPrimary]->reset_feed();
+  last_bid_ = 0;
+  run_market_for(300 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_volume(), 5000U);
+}
+
 TEST_P(OnlyPublisher, OfAReplayStartsAgainAfterACleanStopOnlyWithItsSegment) {
   start_replay();
   hosts_[kPrimary]->stop_writer(now_ns_ + 10 * kMillisecondNs);

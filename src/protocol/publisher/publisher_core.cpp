@@ -307,6 +307,8 @@ void PublisherCore::announce_stop() noexcept {
 // A generation is numbered like an epoch, so it exceeds the counter of every earlier epoch that this publisher knows.
 void PublisherCore::start_generation(std::int64_t now_ns) noexcept {
   highest_generation_ = std::max(get_next_epoch_counter(), highest_generation_ + 1);
+  // A replay that is playing has no wrong state, and could not get its table again.
+  if (is_replay_ && is_active()) return follow_generation(now_ns);
   admission_.reset(highest_generation_, now_ns);
 }
 
@@ -325,7 +327,7 @@ void PublisherCore::follow_generation(std::int64_t now_ns) noexcept {
   const StateVersion own = admission_.get_version();
   if (highest_generation_ <= own.generation) [[likely]]
     return;
-  const bool is_later_state = first_epoch_counter_ == 0 || first_epoch_counter_ >= highest_generation_;
+  const bool is_later_state = is_replay_ || first_epoch_counter_ == 0 || first_epoch_counter_ >= highest_generation_;
   if (own.position.session_id != 0 && (!is_later_state || admission_.has_conflict()))
     return admission_.reset(highest_generation_, now_ns, true);
   // A standby stays in the generation of the stream that it can continue, whose publisher adopts the new one too.
@@ -394,11 +396,12 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
-  if (const ClockBound shift = clock_shift_.get_bound(now_ns); shift.is_known()) {
-    const std::int64_t arrival_ns = admission_.get_times().arrival_ns + shift.offset_ns;
-    heartbeat_lag_.add_sample(arrival_ns + get_election_timeout_ns(context_.config), writer_.get_state().origin_time_ns,
-                              now_ns);
-  }
+  // A heartbeat without a feed time raises the origin time by only 1 ns, so its value says nothing.
+  const std::pair origin(writer_.get_state().epoch, writer_.get_state().origin_time_ns);
+  if (const auto last = std::exchange(observed_origin_, origin); last.first == origin.first && last != origin)
+    origin_change_ns_ = now_ns;
+  heartbeat_lag_.add_sample(admission_.get_times().arrival_ns + get_election_timeout_ns(context_.config),
+                            origin_change_ns_, now_ns);
   const auto own_sequence = static_cast<std::int64_t>(admission_.get_position().next_sequence);
   const FeedPosition stream = writer_.get_state().get_feed_position();
   const bool is_same_session = stream.session_id == admission_.get_position().session_id;

@@ -176,7 +176,9 @@ class PublisherCore final : private FeedSink {
   std::int64_t displacement_ns_ = kNoTimeNs;
   IsolationMonitor isolation_{context_};
   LagMeter feed_lag_;
-  LagMeter heartbeat_lag_;  // Progress is the time of the last message or heartbeat, on the active publisher's clock.
+  LagMeter heartbeat_lag_;                          // Progress is the local time of the last message or heartbeat.
+  std::pair<Epoch, std::int64_t> observed_origin_;  // The segment's origin time, since origin_change_ns_.
+  std::int64_t origin_change_ns_ = kNoTimeNs;
 
   ClockEstimator clock_shift_;  // Bounds (the clock of the segment's epoch - the local clock).
   Epoch clock_shift_epoch_;
