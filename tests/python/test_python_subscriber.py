@@ -612,8 +612,9 @@ def test_wait_with_a_long_sleep_interval_returns_on_work(publisher, tmp_path):
 
 
 def test_start_after_delivers_the_missed_updates_before_the_snapshot(publisher, subscriber, build_directory, tmp_path):
-    position = subscriber.get_epoch(), subscriber.get_sequence()
     last_trade = make_trade(IBM_ID, 7, 30)
+    publisher.publish(last_trade)  # Restating another one would invalidate the volume.
+    position = subscriber.get_epoch(), publisher.get_sequence()
     last_trade = last_trade[:4] + bytes([furlong.UpdateKind.LAST_TRADE]) + last_trade[5:]
     publisher.publish(make_trade(BAC_ID, 9, 300), last_trade)
     with furlong.Subscriber("python", ["BAC", "IBM"], directory=tmp_path, start_after=position) as restarted:
