@@ -46,12 +46,13 @@ def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster,
             '[feed]\nsource = "generator"\ninstrument_count = 1000\nrate = 20_000\n'
             "halts_per_second = 1\nlistings_per_second = 0"
         )
+        cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["recovery"]')
     if transport != "multicast":
         cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
     if transport == "relay":
         cluster.edit_config('name = "gamma"\n', 'name = "gamma"\nroles = ["relay"]\n')
     supervisor = cluster.start_cluster()
-    active_host, _ = cluster.wait_for_standby()
+    active_host = cluster.wait_for_standby()[0] if source == "udp" else "alpha"
     epoch = cluster.get_counter(active_host, "publisher", "epoch_counter")
 
     cluster.edit_config(FIRST_HOST, NEW_HOST + FIRST_HOST)  # Changes every host's index in the file.

@@ -3,10 +3,13 @@
 import re
 import struct
 
+import pytest
+
 from support.live_feed import REFRESH_FLAG, STATUS_KIND, FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import wait_until
 
 HALTED_STATUS = 4
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
 
 
 def test_invalid_trade_and_volume_are_not_printed_beside_a_fresh_quote(cluster):

@@ -40,7 +40,7 @@ def test_publisher_that_starts_with_a_wall_clock_ahead_probes_the_sender(cluster
     cluster.start_daemon("receiver", "gamma")
     cluster.start_command("feed", cluster.config_path, "--sleep")
     cluster.wait_for_fresh_price("gamma")
-    assert cluster.get_counter("alpha", "publisher", "feed_clock_disagreements") == 1
+    assert cluster.get_counter("alpha", "publisher", "feed_clock_disagreements") == 0
 
 
 def test_wall_clock_step_causes_no_takeover_no_false_freshness_and_no_lower_epoch(cluster):

@@ -76,7 +76,7 @@ def reader_program(prefix, tmp_path_factory):
 
 
 @pytest.fixture
-def deployment(cluster, prefix, reader_program):
+def deployment(cluster, declared_feed_clock, prefix, reader_program):
     cluster.furlong_binary = prefix / "bin/furlong"
     cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "300ms"')

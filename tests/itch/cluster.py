@@ -14,14 +14,15 @@ from furlong_scenario.hosts import connect_hosts, create_host
 from furlong_scenario.system import CLONE_NEWNET, MILLISECOND_NS, SECOND_NS, ScenarioError, call_libc
 
 from .checker import Record
-from .exchange import PASSWORD, REQUEST_PORT, SNAPSHOT_PORT, USERNAME, Exchange, Link
+from .exchange import HEARTBEAT_INTERVAL_SECONDS, PASSWORD, REQUEST_PORT, SNAPSHOT_PORT, USERNAME, Exchange, Link
 from .market import SYMBOLS, History
 
 PUBLISHER_HOSTS = ("alpha", "beta")
 REMOTE_HOST = "gamma"
 READER_HOSTS = (*PUBLISHER_HOSTS, REMOTE_HOST)
 MAX_AGE_NS = 50 * MILLISECOND_NS
-MAX_FEED_DELAY_NS = 5 * MILLISECOND_NS  # The default of feed.max_delay.
+DECLARED_CLOCK = 'max_clock_error = "0s"'  # The emulated hosts share one wall clock.
+ARRIVAL_AGES = 'age_from = "arrival"'
 TIMEOUT_SECONDS = 20
 CONFIG = f"""
 stream = "itch"
@@ -33,6 +34,7 @@ socket_buffer_bytes = 200_000
 [failover]
 takeover_timeout = "200ms"
 retained_feed_updates = 65536
+[feed]
 """
 HOST_CONFIG = """
 [[hosts]]
@@ -51,10 +53,12 @@ class Result:
     records: dict[str, list[Record]]  # By the reader's host.
     request_count: int
     snapshot_count: int
+    max_true_age_ns: int
 
 
 class Cluster:
-    def __init__(self, furlong_binary: Path, handler_binary: Path, directory: Path) -> None:
+    def __init__(self, furlong_binary: Path, handler_binary: Path, directory: Path, feed_keys: str) -> None:
+        self.counts_from_arrival = feed_keys == ARRIVAL_AGES
         self.handler_binary = handler_binary
         self.handler_prefix: list[str] = []  # A command that runs the handler.
         self.directory = directory
@@ -68,7 +72,7 @@ class Cluster:
             HOST_CONFIG.format(host=self.hosts[name], roles=["publisher"] if name in PUBLISHER_HOSTS else [])
             for name in READER_HOSTS
         )
-        self.config_path.write_text(CONFIG + "".join(host_tables))
+        self.config_path.write_text(CONFIG + feed_keys + "".join(host_tables))
         self.links = {
             name: Link(((f"239.80.{index}.1", 26400), (f"239.80.{index}.2", 26400)))
             for index, name in enumerate(PUBLISHER_HOSTS)
@@ -157,6 +161,19 @@ class Cluster:
         self.wait_until(lambda: all(self.fresh_times_ns.get(key, 0) > start_ns for key in keys), f"{fields} are fresh")
         return (time.time_ns() - start_ns) / SECOND_NS
 
+    def check_heartbeat_freshness(self) -> None:
+        """A heartbeat of MoldUDP64 has no time, so it keeps prices fresh only if ages count from the arrival."""
+        if self.counts_from_arrival:
+            self.wait_until_fresh()
+        else:
+            self.check_nothing_fresh(HEARTBEAT_INTERVAL_SECONDS + 0.2)
+
+    def check_nothing_fresh(self, duration_seconds: float) -> None:
+        """From MAX_AGE_NS after this call."""
+        start_ns = time.time_ns() + MAX_AGE_NS
+        self.run_for(duration_seconds)
+        assert max(self.fresh_times_ns.values()) < start_ns
+
     def run_for(self, duration_seconds: float) -> None:
         end_time = time.monotonic() + duration_seconds
         self.wait_until(lambda: time.monotonic() >= end_time, f"duration_seconds={duration_seconds} has passed")
@@ -183,13 +200,17 @@ class Cluster:
                 self.fresh_times_ns[name, record["symbol"], field] = record["time_ns"]
 
 
-def run_case(case: Callable[[Cluster], None], furlong_binary: Path, handler_binary: Path, directory: Path) -> Result:
+def run_case(
+    case: Callable[[Cluster], None], furlong_binary: Path, handler_binary: Path, directory: Path, feed_keys: str
+) -> Result:
     """Call it in a sandbox, whose end stops every process. After `case`, the readers must catch up."""
-    cluster = Cluster(furlong_binary, handler_binary, directory)
+    cluster = Cluster(furlong_binary, handler_binary, directory, feed_keys)
     case(cluster)
     exchange = cluster.exchange
     cluster.run_for(0.3)
     exchange.market.allows_trades = False
     cluster.run_for(2 * MAX_AGE_NS / SECOND_NS)
     cluster.wait_until_fresh(("quote", "status"))
-    return Result(exchange.history, cluster.records, exchange.request_count, exchange.snapshot_count)
+    # An age from the arrival excludes the time until a retransmission.
+    max_true_age_ns = TIMEOUT_SECONDS * SECOND_NS if cluster.counts_from_arrival else MAX_AGE_NS
+    return Result(exchange.history, cluster.records, exchange.request_count, exchange.snapshot_count, max_true_age_ns)

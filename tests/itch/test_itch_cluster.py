@@ -12,24 +12,29 @@ import pytest
 
 from furlong_scenario.hosts import PREFIX_LENGTH, get_link_commands, run_ip_commands
 from furlong_scenario.sandbox import SandboxUnavailableError, call_in_sandbox
-from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
+from furlong_scenario.system import SECOND_NS
 
 from .checker import compute_vwap, find_violations, list_trades, select_records
-from .cluster import MAX_AGE_NS, MAX_FEED_DELAY_NS, PUBLISHER_HOSTS, REMOTE_HOST, Cluster, Result, run_case
+from .cluster import ARRIVAL_AGES, DECLARED_CLOCK, MAX_AGE_NS, PUBLISHER_HOSTS, REMOTE_HOST, Cluster, Result, run_case
 from .market import SYMBOLS
 
-# The age excludes the feed's best delay: the least time that the test exchange needs to encode and send a message.
-MAX_TRUE_AGE_NS = MAX_AGE_NS + MAX_FEED_DELAY_NS + MILLISECOND_NS
 LATE_FEED_ROLE = "its feed is late, or has not reached the stream"
 SILENT_FEED_ROLE = "its feed has no message, and no heartbeat at its position"
 Runner = Callable[..., Result]
+with_both_age_rules = pytest.mark.parametrize("feed_keys", [DECLARED_CLOCK, ARRIVAL_AGES], ids=["declared", "arrival"])
 
 
 @pytest.fixture
-def run_cluster(furlong_binary: Path, tmp_path: Path) -> Iterator[Runner]:
+def feed_keys() -> str:
+    return DECLARED_CLOCK
+
+
+@pytest.fixture
+def run_cluster(furlong_binary: Path, tmp_path: Path, feed_keys: str) -> Iterator[Runner]:
     def run_in_sandbox(case: Callable[[Cluster], None], handler_name: str = "itch_handler") -> Result:
         try:
-            return call_in_sandbox(run_case, case, furlong_binary, furlong_binary.with_name(handler_name), tmp_path)
+            handler_binary = furlong_binary.with_name(handler_name)
+            return call_in_sandbox(run_case, case, furlong_binary, handler_binary, tmp_path, feed_keys)
         except SandboxUnavailableError as error:
             pytest.skip(str(error))
 
@@ -40,7 +45,7 @@ def run_cluster(furlong_binary: Path, tmp_path: Path) -> Iterator[Runner]:
 
 def assert_no_violation(result: Result) -> None:
     for host_name, records in result.records.items():
-        assert find_violations(result.history, records, MAX_TRUE_AGE_NS) == {}, f"host={host_name}"
+        assert find_violations(result.history, records, result.max_true_age_ns) == {}, f"host={host_name}"
 
 
 def assert_no_gap(result: Result, host_names: Sequence[str] = (REMOTE_HOST,)) -> None:
@@ -61,6 +66,7 @@ def lose_packets(cluster: Cluster) -> None:
     cluster.run_for(2)
 
 
+@with_both_age_rules
 def test_messages_with_0_1_or_2_updates_give_one_epoch_and_every_trade_once(run_cluster: Runner) -> None:
     result = run_cluster(lose_packets)
     assert result.history.update_counts == {0, 1, 2}
@@ -82,7 +88,7 @@ def fail_over_and_hand_back(cluster: Cluster) -> None:
     assert cluster.wait_for_exit("beta") == 0
 
 
-def test_handlers_that_restate_by_their_own_timers_fail_over_without_a_gap(run_cluster: Runner) -> None:
+def test_handlers_fail_over_and_hand_back_without_a_gap(run_cluster: Runner) -> None:
     result = run_cluster(fail_over_and_hand_back)
     assert_no_gap(result)
     assert count_epochs(result) == 3
@@ -102,10 +108,12 @@ def crash_and_restart(cluster: Cluster, host_names: Sequence[str], uses_snapshot
 
 
 @pytest.mark.parametrize("host_names", [PUBLISHER_HOSTS, PUBLISHER_HOSTS[::-1]], ids="-".join)
+@with_both_age_rules
 def test_both_handlers_crash_and_replay_the_session(run_cluster: Runner, host_names: Sequence[str]) -> None:
     assert_no_gap(run_cluster(partial(crash_and_restart, host_names=host_names)))
 
 
+@with_both_age_rules
 def test_both_handlers_crash_and_restart_from_a_snapshot(run_cluster: Runner) -> None:
     result = run_cluster(partial(crash_and_restart, host_names=PUBLISHER_HOSTS, uses_snapshot=True))
     assert_no_violation(result)
@@ -126,6 +134,7 @@ def join_from_a_snapshot(cluster: Cluster, is_trading: bool) -> None:
 
 
 @pytest.mark.parametrize("is_trading", [True, False])
+@with_both_age_rules
 def test_handler_that_joins_from_a_snapshot_takes_over_without_a_gap(run_cluster: Runner, is_trading: bool) -> None:
     result = run_cluster(partial(join_from_a_snapshot, is_trading=is_trading))
     assert result.snapshot_count == 1
@@ -176,11 +185,12 @@ def restart_during_heartbeats(cluster: Cluster, uses_snapshot: bool) -> None:
         cluster.wait_for_role(other_name, "active")
         cluster.start_handler(name, uses_snapshot)
         cluster.wait_for_role(name, "ready")
-    cluster.wait_until_fresh()
+    cluster.check_heartbeat_freshness()
     cluster.exchange.is_trading = True
 
 
 @pytest.mark.parametrize("uses_snapshot", [False, True])
+@with_both_age_rules
 def test_handlers_restart_in_turn_while_the_feed_has_only_heartbeats(run_cluster: Runner, uses_snapshot: bool) -> None:
     assert_no_gap(run_cluster(partial(restart_during_heartbeats, uses_snapshot=uses_snapshot)))
 
@@ -190,15 +200,16 @@ def send_only_heartbeats(cluster: Cluster) -> None:
     cluster.open_market()
     cluster.exchange.is_trading = False
     cluster.run_for(2.5)
-    cluster.wait_until_fresh()
+    cluster.check_heartbeat_freshness()
     for link in cluster.links.values():
         link.loss_probability = 1
     cluster.exchange.is_trading = True
-    cluster.run_for(0.5)
+    cluster.check_nothing_fresh(0.5)
     for link in cluster.links.values():
         link.loss_probability = 0
 
 
+@with_both_age_rules
 def test_one_second_heartbeats_keep_the_epoch_and_hide_no_outage(run_cluster: Runner) -> None:
     result = run_cluster(send_only_heartbeats)
     assert_no_gap(result)
@@ -299,6 +310,7 @@ def start_handler_after_an_idle_day(cluster: Cluster, host_name: str, faketime_l
     cluster.wait_until_fresh()
 
 
+@pytest.mark.parametrize("feed_keys", [ARRIVAL_AGES])  # The handler's wall clock is wrong, and no message has a time.
 @pytest.mark.parametrize("host_name", PUBLISHER_HOSTS)
 def test_session_that_is_idle_for_25_hours_keeps_its_date(run_cluster: Runner, host_name: str) -> None:
     libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
@@ -357,6 +369,7 @@ def lose_many_messages(cluster: Cluster) -> None:
     cluster.wait_until_fresh()
 
 
+@with_both_age_rules
 def test_repair_has_several_requests_outstanding(run_cluster: Runner) -> None:
     assert_no_violation(run_cluster(lose_many_messages))
 
@@ -401,4 +414,4 @@ def test_checker_finds_a_handler_that_states_its_own_times(
     run_cluster: Runner, case: Callable[..., None], expected_rules: set[str]
 ) -> None:
     result = run_cluster(partial(case, host_names=["alpha"]), "itch_handler_with_planted_bug")
-    assert expected_rules <= set(find_violations(result.history, result.records[REMOTE_HOST], MAX_TRUE_AGE_NS))
+    assert expected_rules <= set(find_violations(result.history, result.records[REMOTE_HOST], MAX_AGE_NS))

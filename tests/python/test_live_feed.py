@@ -15,8 +15,7 @@ from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, LoopbackCluster, wait_until
 
 MILLISECOND_NS = 1_000_000
-# max_age, the default feed.max_delay, and a bound of the best delay on loopback.
-MAX_FRESH_AGE_NS = (50 + 5 + 1) * MILLISECOND_NS
+MAX_FRESH_AGE_NS = 50 * MILLISECOND_NS
 PUBLISHER_HOSTS = ("alpha", "beta")
 
 
@@ -115,7 +114,7 @@ class Market:
 
 
 @pytest.fixture
-def market(cluster: LoopbackCluster) -> Iterator[Market]:
+def market(cluster: LoopbackCluster, declared_feed_clock: None) -> Iterator[Market]:
     cluster.edit_config("[feed]\n", '[feed]\nhold_timeout = "40ms"\n')  # Longer than a step.
     market = Market(cluster)
     market.expect_live(TIMEOUT_SECONDS)
@@ -260,17 +259,16 @@ def test_feed_that_is_held_before_the_socket_is_not_fresh(market: Market, has_fa
     market.expect_live()
 
 
-def test_step_back_of_the_source_clock_is_stale_until_a_clock_reset(market: Market) -> None:
+def test_source_clock_beyond_its_declared_error_is_stale_until_it_is_corrected(market: Market) -> None:
     gap_count = market.sum_counters("feed_gaps")
-    market.session.clock_error_ns = 300 * MILLISECOND_NS
-    market.expect_line_b_fills_losses()
-    market.session.clock_error_ns = 0
-    market.run_for(0.3)
-    market.expect_stale("furlong reset-feed --clock")
-    market.run_command("reset-feed", market.cluster.config_path, "--clock")
-    market.expect_live(0.7)
+    for error_ms in (300, -300):
+        market.session.clock_error_ns = error_ms * MILLISECOND_NS
+        market.expect_stale("reason=feed_late")
+        market.session.clock_error_ns = 0
+        market.expect_live()
     market.wait_for_standby()
     assert market.sum_counters("feed_gaps") == gap_count
+    assert market.sum_counters("feed_clock_disagreements") > 0
 
 
 def test_example_sender_supersedes_a_session_and_refreshes(market: Market, build_directory: Path) -> None:

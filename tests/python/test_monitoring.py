@@ -15,6 +15,7 @@ from support.live_feed import END_OF_EVENT_FLAG, STATUS_KIND, FeedLines, FeedSes
 from support.loopback_cluster import TIMEOUT_SECONDS, fetch_text, wait_for_output, wait_until
 
 CLOSED_STATUS = 5
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
 
 
 def read_metric(cluster, name, label=""):

@@ -10,6 +10,7 @@ from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import TIMEOUT_SECONDS, wait_for_output
 
 SOURCE_SPECIFIC_GROUPS = 'live_group = "232.1.2.1"\nrepair_group = "232.1.2.2"\n'
+pytestmark = pytest.mark.usefixtures("declared_feed_clock")
 
 
 class RunningCluster:
@@ -105,7 +106,7 @@ def test_plain_host_accepts_roles_of_a_host_whose_removal_it_did_not_reload(clus
     cluster.config_path.write_text(original_text)
     receiver.send_signal(signal.SIGHUP)
     wait_for_output(receiver, "reloaded the hosts")
-    cluster.replace_feed_table('[feed]\nsource = "generator"\ninstrument_count = 10\nrate = 1000\n')
+    cluster.start_command("feed", cluster.config_path, "--sleep")
     for role in ("recovery", "publisher"):
         cluster.start_daemon(role, "beta")
     cluster.wait_for_fresh_price("gamma")

@@ -75,6 +75,7 @@ def record_late_quote_before_downtime(cluster):
     return f"{path}.*"
 
 
+@pytest.mark.usefixtures("declared_feed_clock")
 @pytest.mark.parametrize("source", ["file", "udp"])
 def test_quote_that_was_read_late_is_never_fresh(cluster, source):
     cluster.remove_standby()
