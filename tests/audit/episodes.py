@@ -15,8 +15,8 @@ EPISODE_KINDS = [*FAULT_KINDS, "repeat_failover", "rolling_restart", *["overlap"
 # These end no publisher or receiver. A soak finishes with them, so that each runs long enough to show a leak.
 NON_LETHAL_KINDS = [kind for kind in EPISODE_KINDS if kind == "kill_readers" or not kind.startswith(
     ("kill", "wipe", "reboot", "terminate", "restart", "repeat", "rolling", "degraded"))]
-# Detecting these needs both publishers, or a session's best delay, so they overlap no other fault.
-EXCLUSIVE_KINDS = ["send_differing_lines", "prolong_conflict", "restart_in_conflict", "hide_backlog"]
+# Detecting these needs both publishers, so they overlap no other fault.
+EXCLUSIVE_KINDS = ["send_differing_lines", "prolong_conflict", "restart_in_conflict"]
 DEGRADED_KINDS = ["kill_active", "wipe_active", "reboot_active", "pause_active", "hand_over", "kill_receiver",
                   "wipe_receiver", "cut_off_receiver", "shared_outage", "kill_standby", "kill_both_publishers"]
 

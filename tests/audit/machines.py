@@ -1,10 +1,7 @@
 """One machine's part of an audit on separate machines, whose faults and episodes.jsonl come from outside."""
 
 import asyncio
-import bisect
-import itertools
 import signal
-import struct
 import threading
 import time
 from functools import partial
@@ -19,10 +16,6 @@ from .plan import BOOT_ID_PATH, FEED_PORTS, FEEDER_NAME, Plan
 
 CLOCK_PORT = FEED_PORTS[1] + 1
 MAX_CLOCK_ERROR_NS = 4 * MILLISECOND_NS
-PATH_PROBE_INTERVAL_S = 0.002
-MAX_PATH_DELAY_NS = 80 * MILLISECOND_NS  # A longer one is a fault, such as a paused machine, and excuses no age.
-ALLOWED_PATH_DELAY_NS = 5 * MILLISECOND_NS  # This much is part of the profile's age_allowance_ns.
-FEED_RECORD_FORMAT = struct.Struct("QQq")  # FeedRecord of records.hpp.
 
 
 def record_clock_offsets(clock_address: tuple[str, int], clock_path: Path) -> None:
@@ -34,30 +27,6 @@ def record_clock_offsets(clock_address: tuple[str, int], clock_path: Path) -> No
                 time.sleep(5)
 
 
-def record_path_delays(clock_address: tuple[str, int], delays_path: Path) -> None:
-    """Writes "START END ARRIVAL": what the feeder sent in [START, END] had reached this host by ARRIVAL."""
-    previous_send_ns = 0
-    with delays_path.open("a", buffering=1) as file:
-        for reading in sample_clock(clock_address, 2**62, PATH_PROBE_INTERVAL_S):
-            send_ns = get_time_ns() - reading.offset_ns - reading.error_ns  # Of the reply, on the feeder's clock.
-            end_ns = send_ns + 2 * reading.error_ns
-            if ALLOWED_PATH_DELAY_NS < end_ns - previous_send_ns <= MAX_PATH_DELAY_NS:
-                print(previous_send_ns, send_ns, end_ns, file=file)
-            previous_send_ns = send_ns
-
-
-def write_arrival_record(directory: Path) -> None:
-    """P6 counts from the arrival at the publisher's host: feed.arrived is feed.sent with the measured delays."""
-    data = (directory / "feed.sent").read_bytes()
-    entries = list(FEED_RECORD_FORMAT.iter_unpack(data[:len(data) - len(data) % FEED_RECORD_FORMAT.size]))
-    send_times_ns = [entry[2] for entry in entries]
-    for line in (line for path in directory.glob("*.delays") for line in path.read_text().splitlines()):
-        start_ns, end_ns, arrival_ns = map(int, line.split())
-        for index in range(bisect.bisect_left(send_times_ns, start_ns), bisect.bisect_right(send_times_ns, end_ns)):
-            entries[index] = (*entries[index][:2], max(entries[index][2], arrival_ns - ALLOWED_PATH_DELAY_NS))
-    (directory / "feed.arrived").write_bytes(b"".join(itertools.starmap(FEED_RECORD_FORMAT.pack, entries)))
-
-
 def start_clock_threads(plan: Plan, host_name: str, directory: Path, boot_id: str) -> None:
     clock_address = plan.feed_address, CLOCK_PORT
     if host_name == "feed":
@@ -65,8 +34,6 @@ def start_clock_threads(plan: Plan, host_name: str, directory: Path, boot_id: st
         (directory / "feed.wall_clock_offset").write_text(f"{get_wall_clock_offset_ns()}\n")  # For episodes.jsonl.
     else:
         targets = [partial(record_clock_offsets, clock_address, directory / f"{host_name}.{boot_id}.clock")]
-        if "publisher" in plan.find_host(host_name).roles:
-            targets.append(partial(record_path_delays, clock_address, directory / f"{host_name}.delays"))
     for target in targets:
         threading.Thread(target=target, daemon=True).start()
 

@@ -143,10 +143,6 @@ class OperatorFaultFactory(FaultFactory):
                 return
             time.sleep(0.05)
 
-    def reset_source_clock(self) -> None:
-        for host in (self.active, self.standby):  # Another fault may have exchanged their roles. A standby refuses.
-            self.cluster.run_furlong(host.name, "reset-feed", "--clock")
-
     def make_reset_healthy_feed(self) -> Fault:
         """Several times, on any host. The command may refuse."""
         hosts = self.random.choices([self.active, self.standby, self.receivers[0]], k=self.random.randint(1, 4))
@@ -217,8 +213,6 @@ class OperatorFaultFactory(FaultFactory):
                       lambda: self.start_mistake(kind), duration_s=MAX_MISTAKE_DURATION_S)
         if kind in CONTRADICTING_MISTAKES:
             return replace(fault, repair=lambda: self.reset_feed(episode))
-        if kind == "step_source_clock":
-            return replace(fault, repair=self.reset_source_clock)
         if kind == "send_differing_lines":  # The active publisher gets only line A, and the standby only line B.
             loss = self.drop_packets(episode, *(f'oifname "{host.name}" udp dport {port}'
                                                 for host, port in zip((self.standby, self.active), FEED_PORTS)))
@@ -231,8 +225,8 @@ FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *var
 
 
 def is_applicable(kind: str, plan: Plan) -> bool:
-    if kind == "hide_backlog":  # The checker allows no feed.max_delay for it.
-        return "rewind" in plan.features
+    if kind == "hide_backlog":
+        return "linked" in plan.features
     if kind == "send_differing_lines" and ("mirror" not in plan.features or "linked" in plan.features):
         return False
     if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "kill_recorder", "prolong_conflict", "restart_in_conflict",

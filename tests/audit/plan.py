@@ -44,7 +44,7 @@ class Profile:
     recovery_deadline_ns: int = SECOND_NS
     failover_deadline_ns: int = 500 * MILLISECOND_NS
     reader_niceness: int = 5  # Of sleeping readers: on real hosts the daemons have their own cores.
-    # Only where the feed crosses a real network: its delay, and the error of the measured clock offsets.
+    # Only on separate machines: the error of the measured clock offsets.
     age_allowance_ns: int = 0
     has_feed_mistakes: bool = False  # The package `mistakes` replaces the feeder, the readers and their checker.
 

@@ -14,7 +14,6 @@ from typing import NamedTuple
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
 from .faults import Episode
-from .machines import write_arrival_record
 from .plan import LARGER_MAX_INSTRUMENTS, RECORDER_NAME, Plan, Profile
 
 MAX_LATENCY_RATIO = 1.05
@@ -98,7 +97,7 @@ class Findings:
 
 def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path) -> str:
     host_name, role, boot_id = record_path.name.split(".")[:3]
-    feed_path = directory / ("feed.arrived" if (directory / "feed.arrived").exists() else "feed.sent")
+    feed_path = directory / "feed.sent"
     command = [*plan.make_tool_command(binary_directory, "check", record_path),
                *plan.make_reader_options(f"{host_name}.{role}"), f"--feed-record={feed_path}",
                f"--clock={directory}/{host_name}.{boot_id}.clock",
@@ -314,8 +313,6 @@ def read_episodes(directory: Path) -> list[Episode]:
 def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, list[Episode]]:
     plan = Plan.load(directory)
     episodes = read_episodes(directory)
-    if any(directory.glob("*.delays")):
-        write_arrival_record(directory)
     findings = Findings([Violation(**fields) for fields in read_json_lines(directory / "violations.jsonl")])
     record_paths = sorted(directory.glob("*.record"), key=lambda path: -path.stat().st_size)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:

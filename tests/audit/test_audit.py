@@ -7,7 +7,7 @@ from collections import namedtuple
 import pytest
 from furlong_scenario.system import SECOND_NS
 
-from audit import machines, rules
+from audit import rules
 from audit.faults import Episode
 from audit.plan import Plan
 
@@ -305,14 +305,6 @@ def test_missing_isolation_is_a_violation(audit_directory, name, key):
     # The values are those of a real writer, which also shows that the driver can observe them.
     rules.check_isolation(findings, [{**samples[name], key: samples["edge0.receiver"].get(key, 1)}])
     assert [violation.rule for violation in findings.violations] == ["isolation"]
-
-
-def test_path_delay_applies_only_to_the_messages_that_it_covers(tmp_path):
-    record_format = machines.FEED_RECORD_FORMAT
-    (tmp_path / "feed.sent").write_bytes(b"".join(record_format.pack(1, 1, time_ns) for time_ns in (10, 20, 30)))
-    (tmp_path / "pub0.delays").write_text(f"15 25 {machines.ALLOWED_PATH_DELAY_NS + 99}\n")
-    machines.write_arrival_record(tmp_path)
-    assert [entry[2] for entry in record_format.iter_unpack((tmp_path / "feed.arrived").read_bytes())] == [10, 99, 30]
 
 
 @pytest.mark.parametrize("field_name", ["session_id", "feed_offset"])

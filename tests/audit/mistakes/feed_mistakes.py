@@ -217,7 +217,7 @@ class FeedMistakes:
         yield 0
 
     def make_false_updates(self) -> list[bytes]:
-        """A restatement of a symbol with a quote that it never had."""
+        """A refresh of a symbol with a quote that it never had."""
         session = Session(self.market, 0)
         session.ids = self.session.ids
         session.add_refresh(symbol := self.market.choose_symbol())
