@@ -63,6 +63,21 @@ class Line {
                "sendto");
   }
 
+  // The feed time of a later message is at least min_feed_time_ns. A failure is the same as a lost probe.
+  void answer_probes(std::int64_t session_start_ns, std::int64_t min_feed_time_ns) {
+    constexpr std::size_t kBodyOffset = offsetof(DatagramHeader, session_start_ns);
+    sockaddr source{};
+    for (socklen_t source_size = sizeof source;
+         recvfrom(descriptor_, buffer_.data(), buffer_.size(), MSG_DONTWAIT, &source, &source_size) > 0;) {
+      std::array<std::int64_t, 4> body{0, 0, session_start_ns, std::max(min_feed_time_ns, read_wall_clock_ns())};
+      std::memcpy(body.data(), buffer_.data() + kBodyOffset, 2 * sizeof body[0]);
+      DatagramHeader header{.type = kClockReplyType, .body_size = sizeof body};
+      std::memcpy(reinterpret_cast<char*>(&header) + kBodyOffset, body.data(), sizeof body);
+      sealer_.seal_datagram(header, buffer_.data(), kBodyOffset + sizeof body);
+      sendto(descriptor_, buffer_.data(), kBodyOffset + sizeof body, 0, &source, source_size);
+    }
+  }
+
  private:
   sockaddr_in destination_;
   std::size_t updates_per_datagram_;
@@ -140,6 +155,7 @@ void run_feeder(const Options& options) {
     }
     for (Line& line : lines) line.send_message(session_start_ns, sequence, feed_time_ns, updates);
     log.add_message({session_id, updates.empty() ? sequence : sequence + 1, furlong::get_time_ns()});
+    for (Line& line : lines) line.answer_probes(session_start_ns, feed_time_ns);
     sequence += updates.size();
     sent_count += updates.size();
     next_send_ns = updates.size() == kMaxMessageUpdates ? 0 : now_ns + interval_ns;

@@ -22,6 +22,7 @@
 namespace audit {
 
 inline constexpr std::uint8_t kRecordsType = 64;
+inline constexpr std::uint8_t kClockReplyType = 67;
 // The audit's own type: the updates are the whole table as of `sequence`. Only its feed handler gets these.
 inline constexpr std::uint8_t kSnapshotType = 255;
 inline constexpr std::size_t kMaxSnapshotUpdateCount = 256;

@@ -157,7 +157,7 @@ class Plan:
         if "mirror" in self.features:
             lines.append('mirror_group = "239.255.70.3"')
         lines += ["[feed]", generator_keys]
-        if has_live_feed:  # One machine has one wall clock. The allowance bounds the error between several.
+        if "linked" in self.features or self.profile.has_feed_mistakes:  # Otherwise the publishers probe the feeder.
             lines.append(f'max_clock_error = "{self.profile.age_allowance_ns}ns"')
         if has_live_feed:
             lines += [f'source = "udp"\nsender_addresses = ["{self.feed_address}"]',

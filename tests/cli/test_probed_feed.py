@@ -1,22 +1,10 @@
 """A real publisher and a sender that answers clock probes as docs/feeds.md describes."""
 
-import socket
-import time
-
 from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import wait_until
+from support.probe_responder import ProbeResponder
 
 LEAD_NS = 500_000_000
-
-
-def answer_probes(session):
-    while True:
-        try:
-            probe, source = session.lines.socket.recvfrom(512, socket.MSG_DONTWAIT)
-        except BlockingIOError:
-            return
-        reply = session.writer.encode_clock_reply(probe, session.start_ns, time.time_ns() + LEAD_NS)
-        session.lines.socket.sendto(reply, source)
 
 
 def test_lead_of_the_senders_clock_hides_no_initial_delay(cluster):
@@ -25,12 +13,14 @@ def test_lead_of_the_senders_clock_hides_no_initial_delay(cluster):
     wait_until(lambda: cluster.find_process("alpha", "publisher"), "the publisher is running")
     # The feed times agree with the publisher's wall clock, so each is LEAD_NS old by the sender's clock.
     session = FeedSession(FeedLines(["127.0.0.1"], [cluster.base_port + 10] * 2))
+    responder = ProbeResponder(session.lines, lambda: session)
+    responder.lead_ns = LEAD_NS
 
     def measure_excess_delay_ns():
         session.send_updates(encode_instrument("IBM", 100))
-        answer_probes(session)
         return cluster.get_counter("alpha", "publisher", "feed_excess_delay_ns")
 
     wait_until(lambda: measure_excess_delay_ns() > LEAD_NS // 2, "the feed is late")
     session.clock_error_ns = LEAD_NS
     wait_until(lambda: measure_excess_delay_ns() == 0, "the feed is timely")
+    responder.stop_thread()

@@ -13,9 +13,11 @@ import pytest
 
 from support.live_feed import FeedLines, FeedSession, encode_instrument
 from support.loopback_cluster import HOST_NAMES, TIMEOUT_SECONDS, LoopbackCluster, wait_until
+from support.probe_responder import ProbeResponder
 
 MILLISECOND_NS = 1_000_000
 MAX_FRESH_AGE_NS = 50 * MILLISECOND_NS
+DECLARED_CLOCK = 'max_clock_error = "0s"'
 PUBLISHER_HOSTS = ("alpha", "beta")
 
 
@@ -34,6 +36,7 @@ class Market:
         }
         self.lines = FeedLines(["127.0.0.1", "127.0.0.2"], ports)
         self.session = FeedSession(self.lines)
+        self.responder = ProbeResponder(self.lines, lambda: self.session)
         self.actions: list[Callable[[], object]] = [self.send_quote]
         self.quote_times_ns: list[int] = []  # By bid.
         self.newest_bids = dict.fromkeys(HOST_NAMES, -1)
@@ -114,12 +117,19 @@ class Market:
 
 
 @pytest.fixture
-def market(cluster: LoopbackCluster, declared_feed_clock: None) -> Iterator[Market]:
-    cluster.edit_config("[feed]\n", '[feed]\nhold_timeout = "40ms"\n')  # Longer than a step.
+def clock_keys() -> str:
+    """By default, the publishers probe the sender's clock."""
+    return ""
+
+
+@pytest.fixture
+def market(cluster: LoopbackCluster, clock_keys: str) -> Iterator[Market]:
+    cluster.edit_config("[feed]\n", f'[feed]\n{clock_keys}\nhold_timeout = "40ms"\n')  # Longer than a step.
     market = Market(cluster)
     market.expect_live(TIMEOUT_SECONDS)
     market.wait_for_standby()
     yield market
+    market.responder.stop_thread()
     market.lines.socket.close()
     for reader in market.readers.values():
         reader.close()
@@ -155,10 +165,7 @@ def test_reused_session_start_is_a_conflict_until_a_reset(market: Market) -> Non
 
 def test_reset_needs_no_active_publisher(market: Market) -> None:
     market.actions = []
-    for publisher in market.publishers.values():
-        publisher.kill()
-        publisher.wait()
-    market.publishers = {host: market.cluster.start_daemon("publisher", host) for host in PUBLISHER_HOSTS}
+    restart_publishers_together(market)
     market.session = FeedSession(market.lines, market.session.start_ns)
     market.run_for(1)
     market.actions = [market.send_quote]
@@ -245,6 +252,7 @@ def test_publishers_restart_in_turn_while_the_feed_has_only_heartbeats(market: M
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("clock_keys", ["", DECLARED_CLOCK], ids=["probed", "declared"])
 def test_feed_that_is_held_before_the_socket_is_not_fresh(market: Market, has_failover: bool) -> None:
     active_host = "alpha" if market.get_counter("alpha", "is_active") else "beta"
     # The delay grows slowly, so that the sockets are never silent for max_age.
@@ -259,6 +267,7 @@ def test_feed_that_is_held_before_the_socket_is_not_fresh(market: Market, has_fa
     market.expect_live()
 
 
+@pytest.mark.parametrize("clock_keys", [DECLARED_CLOCK])
 def test_source_clock_beyond_its_declared_error_is_stale_until_it_is_corrected(market: Market) -> None:
     gap_count = market.sum_counters("feed_gaps")
     for error_ms in (300, -300):
@@ -269,6 +278,55 @@ def test_source_clock_beyond_its_declared_error_is_stale_until_it_is_corrected(m
     market.wait_for_standby()
     assert market.sum_counters("feed_gaps") == gap_count
     assert market.sum_counters("feed_clock_disagreements") > 0
+
+
+def restart_publishers_together(market: Market) -> None:
+    for publisher in market.publishers.values():
+        publisher.kill()
+        publisher.wait()
+    market.publishers = {host: market.cluster.start_daemon("publisher", host) for host in PUBLISHER_HOSTS}
+
+
+def test_sender_that_answers_no_probe_is_never_fresh_and_the_log_has_the_remedy(market: Market) -> None:
+    market.responder.is_muted = True
+    market.session = FeedSession(market.lines)
+    market.expect_stale("reason=feed_late")
+    for publisher in market.publishers.values():
+        market.run_until(lambda: "max_clock_error" in publisher.log_path.read_text())  # noqa: B023
+    assert not market.fresh_bids
+    market.responder.is_muted = False
+    market.expect_live()
+    market.wait_for_standby()
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("delay_name", ["read_delay_ns", "reply_delay_ns"])
+def test_delay_that_the_probes_share_is_not_fresh(market: Market, delay_name: str, has_restart: bool) -> None:
+    setattr(market.responder, delay_name, 80 * MILLISECOND_NS)
+    market.lines.delays_ns = [80 * MILLISECOND_NS] * 2
+    if has_restart:
+        restart_publishers_together(market)
+    else:
+        market.session = FeedSession(market.lines)
+    market.run_for(1)
+    assert not market.fresh_bids
+    setattr(market.responder, delay_name, 0)
+    market.lines.delays_ns = [0, 0]
+    market.expect_live()
+
+
+def test_late_replies_leave_a_timely_feed_fresh(market: Market) -> None:
+    market.responder.reply_delay_ns = 300 * MILLISECOND_NS
+    market.session = FeedSession(market.lines)
+    market.run_for(0.1)
+    market.expect_live()
+
+
+@pytest.mark.parametrize("step_ms", [-300, 300])
+def test_step_of_a_probed_clock_needs_no_operator(market: Market, step_ms: int) -> None:
+    market.session.clock_error_ns = market.responder.lead_ns = step_ms * MILLISECOND_NS
+    market.run_for(0.4)
+    market.expect_live()
 
 
 def test_example_sender_supersedes_a_session_and_refreshes(market: Market, build_directory: Path) -> None:

@@ -203,7 +203,6 @@ def test_run_that_the_publisher_could_not_find_refuses_the_next(cluster, is_segm
     replay.expect_new_run()
 
 
-@pytest.mark.xfail(reason="reset-of-running-replay", raises=AssertionError)
 def test_reset_of_a_running_replay_takes_no_volume_back(cluster):
     replay = Replay(cluster).start_daemons()
     epoch = replay.epochs[-1]
