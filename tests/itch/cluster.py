@@ -12,6 +12,7 @@ from pathlib import Path
 
 from furlong_scenario.hosts import connect_hosts, create_host
 from furlong_scenario.system import CLONE_NEWNET, MILLISECOND_NS, SECOND_NS, ScenarioError, call_libc
+from support.envelope import write_key_file
 
 from .checker import Record
 from .exchange import HEARTBEAT_INTERVAL_SECONDS, PASSWORD, REQUEST_PORT, SNAPSHOT_PORT, USERNAME, Exchange, Link
@@ -29,6 +30,7 @@ stream = "itch"
 max_instruments = 64
 max_age = "{MAX_AGE_NS}ns"
 [network]
+key_file = "cluster.key"
 idle_sleep = "500us"
 socket_buffer_bytes = 200_000
 [failover]
@@ -68,6 +70,7 @@ class Cluster:
         }
         connect_hosts(list(self.hosts.values()))
         self.config_path = directory / "cluster.toml"
+        write_key_file(directory / "cluster.key")
         host_tables = (
             HOST_CONFIG.format(host=self.hosts[name], roles=["publisher"] if name in PUBLISHER_HOSTS else [])
             for name in READER_HOSTS

@@ -198,16 +198,16 @@ def test_run_that_the_publisher_could_not_find_refuses_the_next(cluster, is_segm
     wait_for_output(cluster.start_daemon("receiver", "gamma"), "running")
     replay.expect_nothing_fresh()
     assert "reset-feed" in replay.reader.describe_staleness()
-    replay.stop_daemon(replay.publisher, signal.SIGTERM)
-    replay.start_publisher()
-    replay.expect_new_run()
+    replay.reset_feed()
+    volume_count = len(replay.volumes)
+    replay.run_until(lambda: len(replay.volumes) >= volume_count + 5)
 
 
 def test_reset_of_a_running_replay_takes_no_volume_back(cluster):
     replay = Replay(cluster).start_daemons()
-    epoch = replay.epochs[-1]
+    epoch = replay.reader.get_epoch()
     replay.reset_feed()
-    replay.run_until(lambda: replay.epochs[-1] != epoch)
+    replay.run_until(lambda: replay.reader.get_epoch() != epoch)
     volume_count = len(replay.volumes)
     replay.run_until(lambda: len(replay.volumes) >= volume_count + 5)
     assert replay.volumes == sorted(replay.volumes)
