@@ -154,6 +154,8 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 }
 
 void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
+  const bool defines_other_symbol =
+      update.kind == UpdateKind::kDefinition && directory_.find_id(update.symbol) != update.instrument_id;
   SymbolDirectory::Resolution resolution =
       directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
         if (instrument_id >= state_.instrument_count) return InstrumentState{};
@@ -170,7 +172,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   // get_entry relies on the same checkpoint after the other updates without a key.
   if (!is_control(update.kind) && !is_empty_message(update)) next_checkpoint_position_ = 0;
   if (moves_symbol(resolution.update)) table_writer_.set_ended_id(resolution.ended_id);
-  if (update.kind == UpdateKind::kDefinition && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
+  if (defines_other_symbol && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
 }
 
 void SegmentWriter::commit() noexcept {
