@@ -31,6 +31,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [From slot to callback](subscriber-path.md)
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)
+- [Whole feed events](feed-events.md)
 - [Conflation in the subscriber](conflation.md)
 - [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)
 - [Adding a symbol to a running subscriber](changing-subscriptions.md)

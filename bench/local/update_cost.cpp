@@ -42,6 +42,16 @@ Updates make_traffic(const Workload& workload, bool has_hot_set) {
   return updates;
 }
 
+// Events of ten updates for one instrument, as the levels of a book are.
+void group_into_events(Updates& updates) {
+  constexpr std::size_t kEventSize = 10;
+  for (std::size_t index = updates.size() - 1; index-- != 0;) {
+    if (index % kEventSize == kEventSize - 1) continue;
+    updates[index].flags = 0;
+    updates[index].instrument_id = updates[index + 1].instrument_id;
+  }
+}
+
 // The file's quotes and trades, repeated if it is short.
 Updates read_traffic(const std::string& path) {
   Updates updates;
@@ -105,7 +115,8 @@ class Stream {
                        .is_publisher = true,
                        .is_recovery = true,
                        .directory = directory_.get_host_path(0),
-                       .ring_slots = 1U << 20U}}};
+                       .ring_slots = 1U << 20U}},
+            .feed_clock = FeedClock::kArrival};
   }
   [[nodiscard]] SubscriberOptions make_options(const std::vector<std::uint32_t>& subscribed_ids) const {
     SubscriberOptions options{.stream = "bench", .directory = directory_.get_host_path(0), .max_age_ns = kSecondNs};
@@ -139,16 +150,13 @@ void run_case(const std::string& name, const Workload& workload, std::size_t cal
   if (name == "filtered-opening") {
     return print_costs(name, 9, [&] { return Stream(workload.select_instruments(400)).run_round(opening, 30); });
   }
-  const std::map<std::string, std::uint32_t> subscribed_counts{{"zipf", 0},
-                                                               {"hot", 0},
-                                                               {"after-gap", 0},
-                                                               {"one-invalid", 0},
-                                                               {"filtered-10", 10},
-                                                               {"filtered-400", 400},
-                                                               {"filtered-4000", 4000}};
+  const std::map<std::string, std::uint32_t> subscribed_counts{
+      {"zipf", 0},        {"hot", 0},          {"events", 0},         {"filtered-events", 400}, {"after-gap", 0},
+      {"one-invalid", 0}, {"filtered-10", 10}, {"filtered-400", 400}, {"filtered-4000", 4000}};
   const auto match = subscribed_counts.find(name);
   const bool is_file = match == subscribed_counts.end();
-  const Updates traffic = is_file ? read_traffic(name) : make_traffic(workload, name == "hot");
+  Updates traffic = is_file ? read_traffic(name) : make_traffic(workload, name == "hot");
+  if (!is_file && name.ends_with("events")) group_into_events(traffic);
   Stream stream(workload.select_instruments(is_file ? 0 : match->second));
   if (name == "after-gap") stream.publish_feed_gap();
   stream.run_round(opening, call_size);
@@ -162,8 +170,9 @@ void run_case(const std::string& name, const Workload& workload, std::size_t cal
 int main(int argument_count, char** arguments) try {
   using namespace furlong::bench;
   CLI::App app("Nanoseconds for each update in the publisher and in a subscriber");
-  std::vector<std::string> cases{"opening",     "filtered-opening", "zipf",         "hot",          "after-gap",
-                                 "one-invalid", "filtered-10",      "filtered-400", "filtered-4000"};
+  std::vector<std::string> cases{"opening",       "filtered-opening", "zipf",           "hot",
+                                 "after-gap",     "one-invalid",      "filtered-10",    "filtered-400",
+                                 "filtered-4000", "events",           "filtered-events"};
   Options options{.instrument_count = kInstrumentCount};
   app.option_defaults()->always_capture_default();
   app.add_option("cases", cases, "Names of cases, or feed files");

@@ -40,10 +40,13 @@ struct Delivery {
   Epoch epoch;
   std::uint64_t sequence = 0;
   InstrumentHandle instrument;
-  // The time on get_time_ns() at which the update stops being fresh. kNeverFreshNs if its age has no bound, or if
-  // the instrument's definition or status is invalid.
+  // The time on get_time_ns() at which the update stops being fresh. kNeverFreshNs if its age has no bound, if
+  // the subscriber is catching up, if the instrument's definition or status is invalid, or if the update's feed event
+  // is delivered before its end.
   std::int64_t fresh_until_ns = kNeverFreshNs;
   ClockFunction clock = &get_time_ns;
+  // It is the last update of its feed event that this subscriber receives. Always false in a Change.
+  bool is_event_end = false;
 
   // Reads the clock, so the answer is right after a slow callback or a pause.
   [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
@@ -103,6 +106,8 @@ struct Snapshot {
   FeedPosition feed_position;                             // The upstream position of that state.
   std::span<const InstrumentHandle> changed_instruments;  // Valid during the callback.
   bool follows_feed_gap = false;                          // The stream has had a feed gap, so fields may be invalid.
+  // The state includes a part of a feed event, whose instruments are not fresh. on_event_end follows when it ends.
+  bool is_inside_event = false;
 };
 
 }  // namespace furlong

@@ -191,6 +191,7 @@ typedef struct FurlongDelivery {
   FurlongEpoch epoch;
   uint64_t sequence;
   FurlongInstrument instrument;
+  bool is_event_end;       // It is the last update of its feed event that this subscriber receives.
   int64_t fresh_until_ns;  // On furlong_get_time_ns().
 } FurlongDelivery;
 
@@ -221,6 +222,7 @@ typedef struct FurlongSnapshot {
   uint64_t next_feed_sequence;
   const FurlongInstrument* changed_instruments;
   size_t changed_instrument_count;
+  bool is_inside_event;  // The instruments of that feed event are not fresh until on_event_end.
 } FurlongSnapshot;
 
 // Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber, change its
@@ -232,6 +234,7 @@ typedef struct FurlongHandler {
   void (*on_snapshot)(void* context, const FurlongSnapshot* snapshot);
   void (*on_status)(void* context, FurlongStatus status);
   void (*on_change)(void* context, const FurlongInstrumentState* state, const FurlongChange* change);
+  void (*on_event_end)(void* context);  // Follows the last subscribed update of each feed event.
 } FurlongHandler;
 
 // Returns NULL on failure, and then fills `error` unless that is NULL. A segment that does not exist yet is not a

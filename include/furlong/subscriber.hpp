@@ -61,11 +61,12 @@ class Subscriber {
   ~Subscriber();
 
   // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` defines any of
-  //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status).
-  // The state includes an update when its callback runs. A callback may query the subscriber; polling it throws
-  // std::logic_error. If a callback throws, the next poll continues with the event after it. If an update expires
-  // before its callback returns, or the state before the next poll or wait, on_status follows with kStale. If kLive had
-  // not been reported yet, that call repeats the last status, kStale or kBlind.
+  //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status),
+  //   on_event_end(), which follows the last subscribed update of each feed event.
+  // The state includes an update's whole feed event when its callback runs. A callback may query the subscriber;
+  // polling it throws std::logic_error. If a callback throws, the next poll continues with the event after it. If an
+  // update expires before its callback returns, or the state before the next poll or wait, on_status follows with
+  // kStale. If kLive had not been reported yet, that call repeats the last status, kStale or kBlind.
   //
   // With `conflate`, it reads every pending update first, and then calls on_change(const InstrumentState&, const
   // Change&) for changed instruments, oldest change first, for about 20 us. It returns the number of those calls.
@@ -100,7 +101,8 @@ class Subscriber {
   // The subscribed symbols without a definition, which includes those whose first snapshot is still to come.
   [[nodiscard]] std::vector<std::string> get_undefined_symbols() const;
 
-  // These read the clock. They are empty unless the value is exact and within max_age at the time of the call.
+  // These read the clock. They are empty unless the value is exact and within max_age at the time of the call, and the
+  // instrument's last feed event has ended.
   [[nodiscard]] std::optional<Quote> get_fresh_quote(InstrumentHandle instrument) const noexcept {
     const InstrumentState* state = find_fresh_state(instrument, kQuoteValid);
     return state != nullptr ? std::optional(state->quote) : std::nullopt;
@@ -223,6 +225,7 @@ class Subscriber {
     const InstrumentState& state = get_batch().instruments[instrument.index].state;
     const std::uint8_t required = field | detail::kRequiredFields;
     if ((detail::get_valid_fields(state, batch_->feed_gap) & required) != required) return nullptr;
+    if (batch_->is_in_open_event(state.sequence)) return nullptr;
     return batch_->clock() <= batch_->fresh_until_ns ? &state : nullptr;
   }
 
@@ -251,6 +254,9 @@ std::size_t Subscriber::poll(Handler&& handler) {
           const Delivery& delivery = batch_->past_delivery;
           handler.on_update(std::as_const(batch_->past_update), delivery);
         }
+        break;
+      case detail::PollStep::kEventEnd:
+        if constexpr (detail::HandlesEventEnds<Handler>) handler.on_event_end();
         break;
       case detail::PollStep::kChange:
         ++update_count;
@@ -290,7 +296,7 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   detail::PollBatch& batch = *batch_;
   const detail::PendingUpdate* const begin = batch.updates.data() + batch.delivered_count;
   const detail::PendingUpdate* const end = batch.updates.data() + batch.end_update_index;
-  const bool is_all_valid = batch.is_all_valid;
+  const bool is_all_valid = batch.is_all_valid && !batch.has_open_event();
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
@@ -298,8 +304,15 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
-    if (!is_all_valid && batch.is_invalid_after(pending)) delivery.fresh_until_ns = kNeverFreshNs;
+    delivery.is_event_end = pending.is_event_end();
+    if (!is_all_valid && (batch.is_invalid_after(pending) || batch.is_in_open_event(pending.sequence)))
+      delivery.fresh_until_ns = kNeverFreshNs;
+    // If on_update throws, the next poll makes the call.
+    if constexpr (detail::HandlesEventEnds<Handler>) batch.is_event_end_due = delivery.is_event_end;
     if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
+    if constexpr (detail::HandlesEventEnds<Handler>) {
+      if (std::exchange(batch.is_event_end_due, false)) handler.on_event_end();
+    }
   }
   return static_cast<std::size_t>(end - begin);
 }

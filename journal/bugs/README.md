@@ -8,6 +8,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A gap advanced a backtest's clock](backtest-gap-advances-clock.md)
 - [A backtest skipped the updates after a restated symbol](backtest-restated-symbol.md)
 - [A backup sender with old input was ignored](backup-sender-backlog.md)
+- [A reader with spare time stayed exactly `max_age` behind](barely-fresh-reader.md)
 - [A CSV of a BBO file had quotes from the future](bbo-source-time.md)
 - [Changing `clock_drift_ppm` blinded readers](changed-clock-drift.md)
 - [The checker misplaced a reader after messages whose updates a handler dropped](checker-emptied-messages.md)

@@ -154,3 +154,4 @@ class Snapshot:
     feed_session_id: int
     next_feed_sequence: int
     changed_instruments: list[int]
+    is_inside_event: bool = False

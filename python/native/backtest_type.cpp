@@ -77,9 +77,9 @@ std::unique_ptr<PythonScript> create_script(const Texts& symbols, std::int64_t m
 }
 
 std::size_t run_to_end(PythonBacktest& self, py::object on_update, py::object on_gap, py::object on_snapshot,
-                       py::object on_status, py::object on_change) {
-  const Callbacks callbacks{std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status),
-                            std::move(on_change)};
+                       py::object on_status, py::object on_change, py::object on_event_end) {
+  const Callbacks callbacks{std::move(on_update), std::move(on_gap),    std::move(on_snapshot),
+                            std::move(on_status), std::move(on_change), std::move(on_event_end)};
   std::size_t update_count = 0;
   while (self.get_backtest().advance_clock()) {
     update_count += self.get_subscriber().poll(callbacks);
@@ -159,6 +159,7 @@ void declare_backtest(py::module_& module) {
           "timeout_ns"_a = py::none(), "Takes the place of Subscriber.wait. False once everything has been delivered.")
       .def("run_to_end", &run_to_end, py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(),
            "on_snapshot"_a = py::none(), "on_status"_a = py::none(), "on_change"_a = py::none(),
+           "on_event_end"_a = py::none(),
            "Polls until everything has been delivered, and returns the number of updates.");
   declare_script(module);
 }

@@ -14,7 +14,7 @@
 namespace furlong::python {
 
 // Thrown to leave a poll early; the next poll continues after the last delivered event. The subscriber's state is
-// therefore exactly that at the end of the batch.
+// therefore exactly that at the end of the batch's last feed event.
 struct BatchComplete : std::exception {};
 
 // Collects the rows of one batch.
@@ -26,7 +26,7 @@ struct BatchHandler {
   bool& is_live_unreported;
   Epoch epoch;
   std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();  // The minimum over the valid rows.
-  std::vector<std::uint32_t> invalid_row_indexes;  // Those whose instrument lacks its definition or status.
+  std::vector<std::uint32_t> invalid_row_indexes;  // Without a valid definition and status, or of an open feed event.
   std::optional<GapCause> gap_cause;
   py::object event = py::none();
   ClockFunction clock = &get_time_ns;

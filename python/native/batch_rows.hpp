@@ -16,7 +16,8 @@ struct UpdateRow {
   std::uint32_t instrument;
   std::uint8_t kind;
   std::uint8_t flags;
-  std::uint16_t status;
+  std::uint8_t status;
+  bool is_event_end;
   Price bid_price = kNoPrice;
   Price ask_price = kNoPrice;
   std::uint32_t bid_size;
@@ -61,6 +62,7 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
   row.instrument = delivery.instrument.index;
   row.kind = static_cast<std::uint8_t>(update.kind);
   row.flags = update.flags;
+  row.is_event_end = delivery.is_event_end;
   if (update.kind == UpdateKind::kQuote) {
     row.bid_price = update.quote.bid_price;
     row.ask_price = update.quote.ask_price;
@@ -75,7 +77,7 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
   } else if (update.kind == UpdateKind::kInvalidation) {
     row.invalid_fields = update.invalid_fields;
   } else if (update.kind == UpdateKind::kStatus) {
-    row.status = static_cast<std::uint16_t>(update.status);
+    row.status = static_cast<std::uint8_t>(update.status);
   } else if (update.kind == UpdateKind::kTradeSummary) {
     row.price = update.trade_summary.last_trade.price;
     row.size = update.trade_summary.last_trade.size;
@@ -120,6 +122,7 @@ inline void mask_row(UpdateRow& row) noexcept {
          .instrument = row.instrument,
          .kind = static_cast<std::uint8_t>(UpdateKind::kInvalidation),
          .flags = row.flags,
+         .is_event_end = row.is_event_end,
          .invalid_fields = invalid_fields};
 }
 

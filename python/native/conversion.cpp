@@ -156,7 +156,8 @@ py::object to_python(const Snapshot& snapshot) {
   py::list changed_instruments;
   for (const InstrumentHandle instrument : snapshot.changed_instruments) changed_instruments.append(instrument.index);
   return call_object(get_type("Snapshot"), to_python(snapshot.epoch), snapshot.sequence,
-                     snapshot.feed_position.session_id, snapshot.feed_position.next_sequence, changed_instruments);
+                     snapshot.feed_position.session_id, snapshot.feed_position.next_sequence, changed_instruments,
+                     snapshot.is_inside_event);
 }
 
 }  // namespace furlong::python

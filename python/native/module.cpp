@@ -85,7 +85,7 @@ void declare_batch(py::module_& module, const char* name, const char* help, cons
 void declare_batches(py::module_& module) {
   PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
                        ask_price, bid_size, ask_size, price, size, volume, conditions, venue, aggressor_side,
-                       invalid_fields, user_payload);
+                       invalid_fields, user_payload, is_event_end);
   module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
   declare_batch<UpdateRow>(module, "Batch", "Consecutive updates of one epoch, and the event after them.", "updates");
   PYBIND11_NUMPY_DTYPE(ChangeRow, sequence, first_sequence, update_count, kind_bits, fresh_until_ns, instrument,
@@ -171,12 +171,12 @@ void declare_subscriber(py::module_& module) {
       .def(
           "poll",
           [](PythonSubscriber& self, py::object on_update, py::object on_gap, py::object on_snapshot,
-             py::object on_status, py::object on_change) {
+             py::object on_status, py::object on_change, py::object on_event_end) {
             return self.poll({std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status),
-                              std::move(on_change)});
+                              std::move(on_change), std::move(on_event_end)});
           },
           py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(), "on_snapshot"_a = py::none(),
-          "on_status"_a = py::none(), "on_change"_a = py::none(),
+          "on_status"_a = py::none(), "on_change"_a = py::none(), "on_event_end"_a = py::none(),
           "Delivers the pending events without blocking, and returns the number of updates or changes among them.")
       .def("wait", &PythonSubscriber::wait, "timeout_ns"_a = kDefaultTimeoutNs,
            "Returns when poll has work or after timeout_ns. Releases the GIL.")

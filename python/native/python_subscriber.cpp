@@ -26,8 +26,11 @@ class ScopedFlag {
   bool& flag_;
 };
 
-void call_callback(const py::object& callback, const py::object& argument) {
-  PyObject* const result = call_interpreter([&] { return PyObject_CallOneArg(callback.ptr(), argument.ptr()); });
+// Without `argument`, the callback gets none.
+void call_callback(const py::object& callback, const py::object& argument = {}) {
+  PyObject* const result = call_interpreter([&] {
+    return argument ? PyObject_CallOneArg(callback.ptr(), argument.ptr()) : PyObject_CallNoArgs(callback.ptr());
+  });
   if (result == nullptr) throw py::error_already_set();
   call_interpreter([&] { Py_DECREF(result); });  // It can run a finalizer.
 }
@@ -38,6 +41,9 @@ struct CallbackHandler {
   void on_update(const Update& update, const Delivery& delivery) const {
     if (callbacks.on_update.is_none()) return;
     call_callback(callbacks.on_update, make_update(update, delivery));
+  }
+  void on_event_end() const {
+    if (!callbacks.on_event_end.is_none()) call_callback(callbacks.on_event_end);
   }
   void on_change(const InstrumentState& state, const Change& change) const {
     if (callbacks.on_change.is_none()) return;
@@ -63,8 +69,8 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 
 std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   // Checked first, because a TypeError from the call itself would lose the event.
-  for (const auto* callback :
-       {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status, &callbacks.on_change}) {
+  for (const auto* callback : {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status,
+                               &callbacks.on_change, &callbacks.on_event_end}) {
     if (!callback->is_none() && PyCallable_Check(callback->ptr()) == 0) {
       throw py::type_error("a callback must be callable or None, not " + py::repr(*callback).cast<std::string>());
     }

@@ -16,7 +16,8 @@ struct Callbacks {
   py::object on_gap;
   py::object on_snapshot;
   py::object on_status;
-  py::object on_change = py::none();
+  py::object on_change;
+  py::object on_event_end;
 };
 
 // Adds what Python needs to a Subscriber: misuse raises an exception, and waiting releases the GIL and runs signal

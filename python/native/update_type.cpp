@@ -16,6 +16,7 @@ using Type = ValueType<UpdateValue>;
 
 py::object get_kind(Self self) { return to_python(self.update.kind); }
 py::object get_flags(Self self) { return convert_update_flags(self.update.flags); }
+py::object is_event_end(Self self) { return py::bool_(self.delivery.is_event_end); }
 py::object get_source_time_ns(Self self) { return py::int_(self.update.source_time_ns); }
 
 py::object get_quote(Self self) {
@@ -66,6 +67,8 @@ void declare_update(py::module_& module) {
        Type::define_property<get_trade_details>("trade_details"),
        Type::define_property<get_invalid_fields>("invalid_fields", "The fields that an INVALIDATION makes unknown."),
        Type::define_property<get_user_payload>("user_payload", "The 24 bytes of a user-defined kind."),
+       Type::define_property<is_event_end>("is_event_end",
+                                           "Whether it is the last subscribed update of its feed event."),
        Type::define_property<get_status>("status"), Type::define_property<get_volume>("volume")});
 }
 

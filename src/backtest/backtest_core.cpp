@@ -5,6 +5,8 @@
 #include <string>
 #include <utility>
 
+#include "feed/files/event_ends.hpp"
+
 namespace furlong {
 namespace {
 
@@ -43,7 +45,8 @@ bool is_batched(UpdateKind kind) noexcept { return !is_marker(kind) && kind != U
 
 BacktestCore::BacktestCore(std::unique_ptr<Trace> trace, const BacktestOptions& options,
                            const SubscriberOptions& subscriber_options)
-    : input_(std::move(trace), PrivateHost::kMaxUnreadCount),
+    : trace_(*trace),
+      input_(complete_event_ends(std::move(trace)), PrivateHost::kMaxUnreadCount),
       start_time_ns_(require_range("the input's first time_ns", get_trace().get_start_time_ns(),
                                    -kMaxScheduledTimeNs / 4, 3 * kMaxScheduledTimeNs / 2)),
       now_ns_(start_time_ns_),
@@ -69,7 +72,8 @@ bool BacktestCore::advance_clock(std::int64_t timeout_ns, bool acts_between_poll
   if (subscriber_.has_work()) return true;
   batch_times_ns_.clear();
   std::int64_t step_ns = kSnapshotRetryStepNs;
-  if (host_->get_position() == ReaderPosition{subscriber_.get_epoch(), subscriber_.get_sequence()}) {
+  if (host_->is_inside_event() ||
+      host_->get_position() == ReaderPosition{subscriber_.get_epoch(), subscriber_.get_sequence()}) {
     if (!input_.has_entry()) return false;
     const bool is_stale = subscriber_.get_status() == Status::kStale;
     step_ns = std::clamp<std::int64_t>(timeout_ns, 0, is_stale ? kStaleStepNs : kMaxScheduledTimeNs);
@@ -97,7 +101,7 @@ void BacktestCore::publish_next_entries(std::int64_t deadline_ns) {
     host_->publish_feed_gap(get_missing_count(entry), now_ns_);
   } else if (entry.kind == kStaleMarker) {
     host_->set_live(false, now_ns_);
-  } else {
+  } else if (!host_->is_inside_event()) {
     host_->publish_heartbeat(now_ns_);
   }
   input_.advance();

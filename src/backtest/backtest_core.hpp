@@ -19,7 +19,7 @@ class BacktestCore {
   // acts_between_polls: the program may look at the clock or the state outside its callbacks.
   [[nodiscard]] bool advance_clock(std::int64_t timeout_ns, bool acts_between_polls);
   [[nodiscard]] Subscriber& get_subscriber() noexcept { return subscriber_; }
-  [[nodiscard]] Trace& get_trace() const noexcept { return input_.get_trace(); }
+  [[nodiscard]] Trace& get_trace() const noexcept { return trace_; }
 
  private:
   [[nodiscard]] std::int64_t read_clock() const noexcept;
@@ -28,6 +28,7 @@ class BacktestCore {
   void publish_live_marker();
   void install_snapshot(bool is_after_gap);
 
+  Trace& trace_;  // Owned by input_.
   TraceCursor input_;
   std::int64_t start_time_ns_;
   std::int64_t now_ns_;

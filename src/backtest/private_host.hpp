@@ -31,6 +31,8 @@ class PrivateHost {
 
   [[nodiscard]] bool changes_symbol(const Update& definition) const noexcept;
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
+  // The subscriber then holds the last updates back, until the end of their feed event is published.
+  [[nodiscard]] bool is_inside_event() const noexcept { return writer_.get_state().open_event_sequence != 0; }
   [[nodiscard]] ReaderPosition get_position() const noexcept {
     return {writer_.get_state().epoch, writer_.get_state().next_sequence - 1};
   }

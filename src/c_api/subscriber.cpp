@@ -37,7 +37,7 @@ std::vector<std::string> convert_texts(const char* const* texts, const std::stri
 
 FurlongDelivery convert_delivery(const Delivery& delivery) noexcept {
   return {std::bit_cast<FurlongEpoch>(delivery.epoch), delivery.sequence, delivery.instrument.index,
-          delivery.fresh_until_ns};
+          delivery.is_event_end, delivery.fresh_until_ns};
 }
 
 bool remove_subscription(Subscriber& subscriber, bool (Subscriber::*remove)(std::string_view),
@@ -78,6 +78,9 @@ struct HandlerAdapter {
     const FurlongDelivery c_delivery = convert_delivery(delivery);
     handler.on_update(handler.context, reinterpret_cast<const FurlongUpdate*>(&update), &c_delivery);
   }
+  void on_event_end() const {
+    if (handler.on_event_end != nullptr) handler.on_event_end(handler.context);
+  }
   void on_change(const InstrumentState& state, const Change& change) const {
     if (handler.on_change == nullptr) return;
     const FurlongChange c_change{convert_delivery(change), change.first_sequence, change.update_count, change.kind_bits,
@@ -102,7 +105,8 @@ struct HandlerAdapter {
         .feed_session_id = snapshot.feed_position.session_id,
         .next_feed_sequence = snapshot.feed_position.next_sequence,
         .changed_instruments = reinterpret_cast<const FurlongInstrument*>(snapshot.changed_instruments.data()),
-        .changed_instrument_count = snapshot.changed_instruments.size()};
+        .changed_instrument_count = snapshot.changed_instruments.size(),
+        .is_inside_event = snapshot.is_inside_event};
     handler.on_snapshot(handler.context, &c_snapshot);
   }
   void on_status(Status status) const {

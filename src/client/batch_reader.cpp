@@ -1,7 +1,9 @@
 #include "client/batch_reader.hpp"
 
 #include <algorithm>
+#include <functional>
 
+#include "client/event_scan.hpp"
 #include "client/index_scan.hpp"
 #include "core/spin.hpp"
 
@@ -34,7 +36,7 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
   view_ = view;
   state_ = state;
   planner_ = {};
-  symbol_prefetch_position_ = state_prefetch_position_ = 0;
+  symbol_prefetch_position_ = state_prefetch_position_ = held_end_position_ = 0;
   is_scanning_ = false;
   max_age_ns_ = max_age_ns;
   update_deadline_offset();
@@ -50,6 +52,117 @@ void BatchReader::update_deadline_offset() noexcept {
 
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.deadline_rule = deadline_rule_;
+  if (held_end_position_ > state_.ring_position && !has_new_records()) [[unlikely]] {
+    planner_.record_ring_end();
+    return std::nullopt;
+  }
+  read_start_ = {state_.ring_position, state_.next_sequence, state_.origin_time_ns, batch.update_count};
+  if (batch.has_open_event()) [[unlikely]]
+    return read_open_event(batch);
+  const std::optional<GapCause> gap_cause = read_planned(batch, max_count);
+  const std::span updates = std::span(batch.updates).first(batch.update_count).subspan(read_start_.update_index);
+  if (updates.empty()) return gap_cause;
+  if (updates.back().sequence - updates.front().sequence >= updates.size()) mark_event_ends(updates);
+  // The only gap that can follow an unfinished event is an overwritten slot, which the next read finds again.
+  return updates.back().is_event_end() ? gap_cause : finish_event(batch);
+}
+
+// Marks the updates, except the last, whose event ends in the slots that were skipped after them.
+void BatchReader::mark_event_ends(std::span<PendingUpdate> updates) const noexcept {
+  for (std::size_t index = 1; index < updates.size(); ++index) {
+    PendingUpdate& update = updates[index - 1];
+    if (update.is_event_end()) continue;
+    const EventScan scan = scan_event(view_, get_ring_position(update) + 1, get_ring_position(updates[index]));
+    update.is_last_subscribed = scan.result == EventScan::Result::kEnded ? 1 : 0;
+  }
+}
+
+// The last update that the current read appended does not end its event. This reads the rest of the event, holds it
+// back, or opens it.
+std::optional<GapCause> BatchReader::finish_event(PollBatch& batch) noexcept {
+  std::uint32_t first_index = batch.update_count - 1;
+  const EventScan scan = scan_event(view_, get_ring_position(batch.updates[first_index]) + 1,
+                                    state_.ring_position + PollBatch::kMaxEventSize);
+  while (first_index != read_start_.update_index && !batch.updates[first_index - 1].is_event_end()) --first_index;
+  if (scan.result == EventScan::Result::kPending) {
+    rewind_to(batch.updates[first_index]);
+    batch.update_count = first_index;
+    wait_for_position(scan.position);
+    return std::nullopt;
+  }
+  const bool has_ended = scan.result == EventScan::Result::kEnded;
+  const std::optional<GapCause> gap_cause = has_ended ? read_until(scan.position, batch) : std::nullopt;
+  if (has_ended && !gap_cause) {
+    batch.updates[batch.update_count - 1].is_last_subscribed = 1;
+  } else {
+    batch.open_event(batch.updates[first_index].sequence);
+    planner_.record_single_read();
+  }
+  return gap_cause;
+}
+
+// The current read appended `update`. The state gets the origin time of the record before it, so that an update that is
+// held back does not extend freshness.
+void BatchReader::rewind_to(const PendingUpdate& update) noexcept {
+  const std::uint64_t position = get_ring_position(update);
+  Record previous;
+  const bool has_previous =
+      position != read_start_.ring_position && view_.poll_record(position - 1, previous) == SlotStatus::kValid;
+  state_.ring_position = position;
+  state_.next_sequence = update.sequence;
+  state_.origin_time_ns = has_previous ? previous.origin_time_ns : read_start_.origin_time_ns;
+}
+
+void BatchReader::wait_for_position(std::uint64_t position) noexcept {
+  held_end_position_ = position;
+  planner_.record_ring_end();
+}
+
+std::optional<GapCause> BatchReader::read_open_event(PollBatch& batch) noexcept {
+  const std::uint64_t begin = state_.ring_position;
+  Record first;
+  const bool is_control_first = view_.poll_record(begin, first) == SlotStatus::kValid && is_control(first.update.kind);
+  const EventScan scan = scan_event(view_, begin, begin + (is_control_first ? 1 : PollBatch::kMaxEventSize));
+  if (scan.result == EventScan::Result::kPending) {
+    wait_for_position(scan.position);
+    return std::nullopt;
+  }
+  planner_.record_single_read();
+  const std::optional<GapCause> gap_cause = read_until(std::max(scan.position, begin + 1), batch);
+  if (scan.result != EventScan::Result::kEnded || gap_cause) return gap_cause;
+  if (batch.update_count == read_start_.update_index) {
+    batch.is_event_end_due = true;
+  } else {
+    batch.updates[batch.update_count - 1].is_last_subscribed = 1;
+    batch.make_visible(batch.update_count);
+  }
+  batch.open_event_sequence = PollBatch::kNoOpenEvent;
+  return std::nullopt;
+}
+
+// The writer has reached every slot below end_position. Without a result, the reader has consumed them.
+std::optional<GapCause> BatchReader::read_until(std::uint64_t end_position, PollBatch& batch) noexcept {
+  while (state_.ring_position < end_position) {
+    const std::uint64_t begin = state_.ring_position;
+    const LapView lap = view_.get_lap(begin);
+    const std::uint64_t count = std::min({end_position - begin, ReadPlanner::kMaxSlotCount, lap.get_slot_count()});
+    const std::optional<GapCause> gap_cause =
+        read_slots<StatePrefetch::kWhileCopying, false>(lap, count, std::identity(), batch);
+    batch.deadline_rule = batch.deadline_rule.intersect(deadline_rule_);
+    if (gap_cause) return gap_cause;
+    if (state_.ring_position == begin) return GapCause::kLapped;
+  }
+  return std::nullopt;
+}
+
+void BatchReader::skip_record(const Record& record, PollBatch& batch) noexcept {
+  state_.advance(record);
+  if (detail::continues_event(record.update)) return batch.open_event(record.sequence);
+  batch.is_event_end_due = batch.has_open_event();
+  batch.open_event_sequence = PollBatch::kNoOpenEvent;
+}
+
+inline std::optional<GapCause> BatchReader::read_planned(PollBatch& batch, std::uint64_t max_count) noexcept {
   if (is_scanning_) return read_indexed(batch, max_count);
   const std::uint64_t previous_distance = planner_.get_prefetch_distance();
   const std::uint64_t slot_count = planner_.plan_read(view_, state_.ring_position, can_scan());
@@ -110,7 +223,8 @@ std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint6
 
 // Stops early at a slot that is not written yet, and after a record that changes more than its instrument's state and
 // binding. Every third update of a session's opening is a new definition, so a batch must not end there.
-template <StatePrefetch Prefetch, typename GetIndex>
+// With CanRewind it stops before any such record that follows an unfinished event.
+template <StatePrefetch Prefetch, bool CanRewind, typename GetIndex>
 std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                 PollBatch& batch) noexcept {
   const std::uint64_t begin = state_.ring_position;
@@ -133,6 +247,10 @@ std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_
     if (run.next_status != SlotStatus::kValid) {
       planner_.record_ring_end();
       return run.next_status == SlotStatus::kOverwritten ? std::optional(GapCause::kLapped) : std::nullopt;
+    }
+    if (CanRewind && batch.update_count != read_start_.update_index &&
+        !batch.updates[batch.update_count - 1].is_event_end()) {
+      break;
     }
     state_.ring_position = begin + get_index(step);
     const Update& special = updates[run.update_count].update;
@@ -173,7 +291,7 @@ std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept 
   const std::uint32_t handle = table_.get_handle(record.update.instrument_id);
   if (has_instrument(record.update) && handle != InstrumentTable::kNone) {
     if (detail::may_invalidate_instrument(record.update)) batch.is_all_valid = false;
-    record.instrument = {handle};
+    record.set_instrument(handle);
     ++batch.update_count;
   }
   update_deadline_offset();

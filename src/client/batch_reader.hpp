@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -16,6 +17,9 @@ namespace furlong {
 }
 
 // Follows the ring from an exact state, and turns subscribed slots into validated private copies.
+//
+// Invariant: after each call, the last update of the batch ends its feed event, or that event is the batch's open one.
+// An event whose end is about to be written is held back: the reader stays before its first subscribed update.
 class BatchReader {
  public:
   explicit BatchReader(InstrumentTable& table) noexcept : table_(table) {}
@@ -26,10 +30,10 @@ class BatchReader {
     update_deadline_offset();
   }
 
-  // Appends to batch.updates at most max_count updates, and often fewer than are available. A result says why the batch
-  // ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap, reading can continue. After
-  // kSymbolChange it can once the definition is passed to skip_record. After any other cause the caller needs a
-  // snapshot.
+  // Appends to batch.updates at most max_count updates and the rest of their event, and often fewer than are available.
+  // A result says why the batch ended at a gap. After kFeedGap, whose record is consumed and described in batch.gap,
+  // reading can continue. After kSymbolChange it can once the definition is passed to skip_record. After any other
+  // cause the caller needs a snapshot.
   [[nodiscard]] std::optional<GapCause> read(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
 
   // An alternative to read() near the writer, where each slot is a cache miss for which the callbacks before it must
@@ -38,12 +42,12 @@ class BatchReader {
   // slots.
   [[nodiscard]] bool open_batch(detail::PollBatch& batch) noexcept {
     batch.deadline_rule = deadline_rule_;
-    return !is_scanning_ && planner_.plan_single_reads(view_, state_.ring_position);
+    return !is_scanning_ && !batch.has_open_event() && planner_.plan_single_reads(view_, state_.ring_position);
   }
   [[nodiscard]] bool extend_batch(detail::PollBatch& batch) noexcept;
 
   // Consumes the next record, which the caller has applied.
-  void skip_record(const Record& record) noexcept { state_.advance(record); }
+  void skip_record(const Record& record, detail::PollBatch& batch) noexcept;
 
   // Makes the next read() start with the id index, if it can, instead of single slots.
   void expect_backlog() noexcept;
@@ -59,7 +63,11 @@ class BatchReader {
   [[nodiscard]] bool has_short_backlog() const noexcept { return planner_.has_short_backlog(); }
   [[nodiscard]] bool has_long_backlog() const noexcept { return planner_.has_long_backlog(state_.ring_position); }
   [[nodiscard]] bool is_near_writer() const noexcept { return planner_.is_near_writer(); }
-  [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(state_.ring_position); }
+  // The ring position whose record lets the reader continue.
+  [[nodiscard]] std::uint64_t get_awaited_position() const noexcept {
+    return std::max(state_.ring_position, held_end_position_);
+  }
+  [[nodiscard]] bool has_new_records() const noexcept { return view_.is_reached(get_awaited_position()); }
 
   struct Lag {
     std::uint64_t record_count = 0;
@@ -72,11 +80,21 @@ class BatchReader {
     return table_.is_filtered() && view_.get_geometry().ring_slots >= kKeysPerIndexBlock;
   }
   void update_deadline_offset() noexcept;
+  [[nodiscard]] std::optional<GapCause> read_planned(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
+  [[nodiscard]] std::uint64_t get_ring_position(const detail::PendingUpdate& update) const noexcept {
+    return read_start_.ring_position + (update.sequence - read_start_.sequence);
+  }
+  void mark_event_ends(std::span<detail::PendingUpdate> updates) const noexcept;
+  [[nodiscard]] std::optional<GapCause> finish_event(detail::PollBatch& batch) noexcept;
+  void rewind_to(const detail::PendingUpdate& update) noexcept;
+  void wait_for_position(std::uint64_t position) noexcept;
+  [[nodiscard]] std::optional<GapCause> read_open_event(detail::PollBatch& batch) noexcept;
+  [[nodiscard]] std::optional<GapCause> read_until(std::uint64_t end_position, detail::PollBatch& batch) noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
   [[nodiscard]] bool detect_backlog(const LapView& lap) noexcept;
   [[nodiscard]] std::optional<GapCause> read_backlog(const LapView& lap, std::uint64_t count,
                                                      detail::PollBatch& batch) noexcept;
-  template <StatePrefetch Prefetch, typename GetIndex>
+  template <StatePrefetch Prefetch, bool CanRewind = true, typename GetIndex>
   [[nodiscard]] std::optional<GapCause> read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
   void prefetch_later_symbols() noexcept;
@@ -85,6 +103,14 @@ class BatchReader {
   InstrumentTable& table_;
   SegmentView view_;
   StreamState state_;
+  // Where the current read began. Only its last record can be a control record, which has no sequence.
+  struct {
+    std::uint64_t ring_position = 0;
+    std::uint64_t sequence = 0;
+    std::int64_t origin_time_ns = 0;
+    std::uint32_t update_index = 0;
+  } read_start_;
+  std::uint64_t held_end_position_ = 0;  // The first unwritten slot of the last event that was held back.
   ReadPlanner planner_;
   bool is_scanning_ = false;  // The id index probably continues at the next position.
   std::uint64_t symbol_prefetch_position_ = 0;
@@ -106,13 +132,14 @@ inline bool BatchReader::extend_batch(detail::PollBatch& batch) noexcept {
       if (handle >= table_.get_id_count()) return false;
       handle = table_.get_handle(handle);
     }
+    if (detail::continues_event(pending.update) && handle != InstrumentTable::kNone) return false;
     const bool was_idle = !planner_.may_have_backlog();
     planner_.record_single_read();
     state_.skip_plain(state_.ring_position, pending.sequence, pending.origin_time_ns);
     if (handle == InstrumentTable::kNone) continue;
     // After an idle period the state's page is not in the TLB, and even a prefetch would delay the callback.
     if (!was_idle) detail::prefetch_fields(batch.instruments[handle].state, pending.update.kind, prefetch_for_write);
-    pending.instrument = {handle};
+    pending.set_instrument(handle);
     ++batch.update_count;
     return true;
   }

@@ -45,7 +45,7 @@ class ChangeDelivery {
   // Sets batch.change, unless this poll has no change or no time left. It may renew now_ns.
   [[nodiscard]] bool prepare_change(std::int64_t& now_ns) noexcept {
     if (end_ns_ == kNoTimeNs) {
-      queue_.begin_delivery(batch_.fresh_until_ns, batch_.status == Status::kLive);
+      queue_.begin_delivery(batch_);
       if (queue_.get_size() > 1) now_ns = batch_.clock();
       end_ns_ = now_ns + std::min(kMaxDurationNs, batch_.max_age_ns / 8);
     }

@@ -77,14 +77,21 @@ void ChangeQueue::remove(std::uint32_t handle) noexcept {
   entry.is_deferred = entry.was_invalid = false;
 }
 
-void ChangeQueue::begin_delivery(std::int64_t fresh_until_ns, bool is_live) noexcept {
-  if (std::exchange(round_fresh_until_ns_, fresh_until_ns) != fresh_until_ns) ++round_;
-  if (!is_live || round_ == deferral_round_) return;
+void ChangeQueue::begin_delivery(const detail::PollBatch& batch) noexcept {
+  if (std::exchange(round_fresh_until_ns_, batch.fresh_until_ns) != batch.fresh_until_ns) ++round_;
+  if (std::exchange(round_open_event_sequence_, batch.open_event_sequence) != batch.open_event_sequence) ++round_;
+  if (batch.status != Status::kLive || round_ == deferral_round_) return;
+  std::size_t kept_count = 0;
   for (const std::uint32_t handle : deferred_handles_) {
+    if (batch.has_open_event() && batch.is_in_open_event(batch.instruments[handle].state.sequence)) {
+      deferred_handles_[kept_count++] = handle;
+      continue;
+    }
     entries_[handle].is_in_deferred_handles = false;
     if (std::exchange(entries_[handle].is_deferred, false)) add_request(handle);
   }
-  deferred_handles_.clear();
+  deferred_handles_.resize(kept_count);
+  deferral_round_ = round_;
 }
 
 void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
@@ -110,7 +117,8 @@ void ChangeQueue::pop(detail::PollBatch& batch) noexcept {
   clear_invalid_fields(state);
   const bool is_valid = state.has_valid(detail::kRequiredFields);
   if (std::exchange(entries_[handle].was_invalid, !is_valid)) entry.kind_bits |= kRequestKinds;
-  const std::int64_t fresh_until_ns = is_valid ? batch.fresh_until_ns : kNeverFreshNs;
+  const std::int64_t fresh_until_ns =
+      is_valid && !batch.is_in_open_event(state.sequence) ? batch.fresh_until_ns : kNeverFreshNs;
   batch.change = {{batch.epoch, state.sequence, {handle}, fresh_until_ns, batch.clock},
                   entry.first_sequence,
                   entry.update_count,

@@ -12,8 +12,8 @@ namespace furlong {
 // The instruments whose changes a conflating subscriber has not delivered. Each is queued once, in the order of its
 // first undelivered update, so a busy instrument cannot delay another by more than one callback.
 //
-// A round lasts while the subscriber's deadline is unchanged. Repeating a change within its round would give the
-// program nothing new, and could go on forever, so a repetition is deferred to a later round.
+// A round lasts while the subscriber's deadline and its open event are unchanged. Repeating a change within its round
+// would give the program nothing new, and could go on forever, so a repetition is deferred to a later round.
 class ChangeQueue {
  public:
   // Handles must be below instrument_count. It allocates only if that exceeds every earlier value.
@@ -27,12 +27,13 @@ class ChangeQueue {
   // A snapshot replaced the state of every instrument that is queued.
   void merge_queued_into_snapshot() noexcept;
   void add_request(std::uint32_t handle) noexcept;
-  // Requests `handle` in the next round that is live, unless it is reported before that.
+  // Requests `handle` in the next round that is live and in which its last event has ended, unless it is reported
+  // before that.
   void defer_request(std::uint32_t handle) noexcept;
   void remove(std::uint32_t handle) noexcept;
 
   // Precedes the changes of each poll.
-  void begin_delivery(std::int64_t fresh_until_ns, bool is_live) noexcept;
+  void begin_delivery(const detail::PollBatch& batch) noexcept;
   [[nodiscard]] bool is_reported_in_round(std::uint32_t handle) const noexcept {
     return entries_[handle].reported_round == round_;
   }
@@ -73,8 +74,9 @@ class ChangeQueue {
   std::size_t size_ = 0;
   std::vector<std::uint32_t> deferred_handles_;
   std::int64_t round_fresh_until_ns_ = kNeverFreshNs;
+  std::uint64_t round_open_event_sequence_ = detail::PollBatch::kNoOpenEvent;
   std::uint32_t round_ = 1;
-  std::uint32_t deferral_round_ = 0;  // Of the last call of defer_request.
+  std::uint32_t deferral_round_ = 0;  // The last round in which a request was deferred.
 };
 
 }  // namespace furlong

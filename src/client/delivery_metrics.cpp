@@ -35,8 +35,8 @@ void record_ages(Counters& counters, std::uint64_t count, const GetAge& get_age_
 
 }  // namespace
 
-void DeliveryMetrics::record_batch(std::span<const detail::PendingUpdate> updates, std::int64_t poll_ns,
-                                   std::uint64_t poll_update_limit) noexcept {
+void DeliveryMetrics::record_batch(std::span<const detail::PendingUpdate> updates, detail::DeadlineRule rule,
+                                   std::int64_t poll_ns, std::uint64_t poll_update_limit) noexcept {
   Counters& counters = segment_.get_counters();
   const std::uint64_t count = updates.size();
   counters[Counter::kUpdatesDelivered].add(count);
@@ -52,7 +52,6 @@ void DeliveryMetrics::record_batch(std::span<const detail::PendingUpdate> update
     record_callback();
   }
   // Without a clock bound the age is unknown and the update is not fresh, so it counts as max_age.
-  const detail::DeadlineRule rule = batch_.deadline_rule;
   const auto base_ns = static_cast<std::uint64_t>(get_allowed_age_ns(batch_.max_age_ns)) +
                        (rule.origin_mask != 0 ? static_cast<std::uint64_t>(start_ns) - rule.offset_ns : 0);
   record_ages(counters, count, [&](std::uint64_t index) {

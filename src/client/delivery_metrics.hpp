@@ -17,7 +17,7 @@ class DeliveryMetrics {
 
   // Follows the callbacks of `updates`, a nonempty part of batch.updates. Their poll began at poll_ns, and reads at
   // most poll_update_limit updates.
-  void record_batch(std::span<const detail::PendingUpdate> updates, std::int64_t poll_ns,
+  void record_batch(std::span<const detail::PendingUpdate> updates, detail::DeadlineRule rule, std::int64_t poll_ns,
                     std::uint64_t poll_update_limit) noexcept;
   // Precedes any callback but on_update.
   void record_callback() noexcept { has_other_callbacks_ = true; }

@@ -58,15 +58,34 @@ PollStep HistoryReader::read_next(detail::PollBatch& batch) noexcept {
       batch.gap = {GapCause::kFeedGap, position_.epoch, record.sequence, record.sequence, update.feed_gap};
       return PollStep::kGap;
     }
-    if (!has_instrument(update) || update.instrument_id >= table_.get_id_count()) continue;
-    const std::uint32_t handle = table_.get_handle(update.instrument_id);
+    const std::uint32_t handle = find_handle(update);
     if (handle == InstrumentTable::kNone) continue;
     batch.past_update = update;
-    batch.past_delivery = {position_.epoch, record.sequence, {handle}, kNeverFreshNs, batch.clock};
+    batch.past_delivery = {position_.epoch, record.sequence, {handle},
+                           kNeverFreshNs,   batch.clock,     is_event_end(update)};
+    batch.is_event_end_due = batch.past_delivery.is_event_end;
     return PollStep::kPastUpdate;
   }
   stage_ = Stage::kDone;
   return PollStep::kDone;
+}
+
+std::uint32_t HistoryReader::find_handle(const Update& update) const noexcept {
+  const bool has_id = has_instrument(update) && update.instrument_id < table_.get_id_count();
+  return has_id ? table_.get_handle(update.instrument_id) : InstrumentTable::kNone;
+}
+
+// Whether the event of `update`, which was just read, ends before the snapshot with no later subscribed update.
+bool HistoryReader::is_event_end(const Update& update) const noexcept {
+  Record record{update};
+  for (std::uint64_t position = ring_position_;
+       is_control(record.update.kind) || detail::continues_event(record.update); ++position) {
+    if (position == end_.ring_position || !view_.read_record(position, record) ||
+        record.update.kind == UpdateKind::kFeedGap || find_handle(record.update) != InstrumentTable::kNone) {
+      return false;
+    }
+  }
+  return true;
 }
 
 PollStep HistoryReader::report_rest(GapCause cause, detail::PollBatch& batch) noexcept {

@@ -32,6 +32,8 @@ class HistoryReader {
   enum class Stage : std::uint8_t { kWaiting, kReading, kDone };
 
   [[nodiscard]] std::optional<GapCause> find_start() noexcept;
+  [[nodiscard]] std::uint32_t find_handle(const Update& update) const noexcept;
+  [[nodiscard]] bool is_event_end(const Update& update) const noexcept;
   [[nodiscard]] detail::PollStep report_rest(GapCause cause, detail::PollBatch& batch) noexcept;
 
   const InstrumentTable& table_;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)

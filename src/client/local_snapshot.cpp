@@ -1,5 +1,6 @@
 #include "client/local_snapshot.hpp"
 
+#include "client/event_scan.hpp"
 #include "core/spin.hpp"
 
 namespace furlong {
@@ -31,8 +32,9 @@ std::optional<StreamState> LocalSnapshot::take(const SegmentView& view, const St
   view_ = &view;
   previous_ = previous;
   accepts_lower_epoch_ = accepts_lower_epoch;
-  const std::optional<StreamState> state = view.copy_table(*this);
-  if (!state || subscribed_ids_.has_unread_entry() || (is_same_epoch_ && state->next_sequence < previous.next_sequence))
+  std::optional<StreamState> state = view.copy_table(*this);
+  if (!state || !replay_open_event(*state) || subscribed_ids_.has_unread_entry() ||
+      (is_same_epoch_ && state->next_sequence < previous.next_sequence))
     return std::nullopt;
   subscribed_ids_.finish_copy();
   install_copy();
@@ -92,6 +94,22 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
   copy_.get_user_values().apply_update(*row_index, update);
   InstrumentState& state = copy_.get_rows()[*row_index].state;
   if (state.sequence < record.sequence) detail::apply_update(state, update, record.sequence, feed_gap);
+  return true;
+}
+
+// The cursor can be inside a feed event. If its end is written, the snapshot includes it.
+bool LocalSnapshot::replay_open_event(StreamState& state) noexcept {
+  if (state.open_event_sequence == 0) return true;
+  const EventScan scan =
+      scan_event(*view_, state.ring_position, state.ring_position + detail::PollBatch::kMaxEventSize);
+  is_replay_start_ = false;
+  for (Record record; scan.result == EventScan::Result::kEnded && state.ring_position < scan.position;
+       state.advance(record)) {
+    if (!view_->read_record(state.ring_position, record)) return false;
+    if (has_instrument(record.update) &&
+        (record.update.instrument_id >= table_.get_id_count() || !on_update(record, state.feed_gap)))
+      return false;
+  }
   return true;
 }
 

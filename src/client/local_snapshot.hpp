@@ -44,6 +44,7 @@ class LocalSnapshot {
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   [[nodiscard]] bool should_copy_again(const Record& first_record) noexcept;
+  [[nodiscard]] bool replay_open_event(StreamState& state) noexcept;
   void install_copy() noexcept;
   void mark_changed(std::uint32_t handle, bool is_changed = true) noexcept;
   void collect_changes(const StreamState& state) noexcept;

@@ -17,7 +17,7 @@ class PartialSnapshot {
   [[nodiscard]] bool advance_to(const SegmentView& view, std::uint64_t position) noexcept;
 
   [[nodiscard]] std::uint64_t get_ring_position() const noexcept { return stream_.ring_position; }
-  [[nodiscard]] FeedPosition get_feed_position() const noexcept { return stream_.get_feed_position(); }
+  [[nodiscard]] const StreamPosition& get_position() const noexcept { return stream_; }
   [[nodiscard]] const std::vector<std::uint32_t>& get_ids() const noexcept { return ids_; }
   // Indexed like get_ids().
   [[nodiscard]] std::span<const InstrumentState> get_states() const noexcept { return states_; }

@@ -64,7 +64,8 @@ bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
   const Subscription::Progress progress = subscription_.advance_additions(view, reader_.get_state().ring_position);
   if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
   if (progress != Subscription::Progress::kAdded) return false;
-  describe_partial_snapshot(subscription_.get_added_instruments(), subscription_.get_addition_feed_position());
+  describe_partial_snapshot(subscription_.get_added_instruments(),
+                            subscription_.get_addition_position().get_feed_position());
   if (batch_.feed_gap.sequence != 0 && subscription_.may_addition_lack_symbols()) may_have_unreported_loss_ = true;
   return true;
 }
@@ -90,7 +91,7 @@ bool SnapshotRecovery::change_symbol(const SegmentView& view) noexcept {
     table_.bind(new_handle, definition.instrument_id);
     detail::apply_update(table_.get_instruments()[new_handle].state, definition, record.sequence, batch_.feed_gap);
   }
-  reader_.skip_record(record);
+  reader_.skip_record(record, batch_);
   exact_state_.advance(record);
   batch_.gap = {GapCause::kSymbolChange, batch_.epoch, record.sequence, record.sequence};
   describe_partial_snapshot(std::span(renamed_instruments_).first(changed_count), exact_state_.get_feed_position());

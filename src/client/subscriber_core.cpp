@@ -78,7 +78,7 @@ void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
   if (history_.is_reading()) return;  // It needs this segment and its bindings.
   if (const std::optional<SegmentView>& view = segment_.get_view()) {
     if (segment_.refresh_max_age()) apply_max_age(view->get_geometry());
-    if (!gap_cause_ && view->is_slot_blocked(reader_.get_state().ring_position, segment_.get_checked_cursor()))
+    if (!gap_cause_ && view->is_slot_blocked(reader_.get_awaited_position(), segment_.get_checked_cursor()))
       gap_cause_ = GapCause::kLapped;
   }
   try {
@@ -162,6 +162,7 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
         if (now_ns_ > get_next_deadline_ns()) step = report_stale();
         break;
       case Stage::kDeliver:
+        if (is_event_end_due()) return report_event_end();
         if (batch_.delivered_count < batch_.update_count) {
           if (!batch_.is_conflating) return prepare_updates();
           changes_.merge_updates();
@@ -178,6 +179,7 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
         step = finish_batch();
         break;
       case Stage::kRecover:
+        if (is_event_end_due()) return report_event_end();
         stage_ = Stage::kReportStatus;
         step = gap_cause_ ? recover() : add_instruments();
         break;
@@ -189,6 +191,7 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
         step = report_incomplete_state();
         break;
       case Stage::kReportStatus:
+        if (is_event_end_due()) return report_event_end();
         stage_ = Stage::kDeliverChanges;
         step = report_status();
         break;
@@ -248,9 +251,18 @@ inline bool SubscriberCore::is_freshness_withheld(std::int64_t deadline_ns) cons
 
 inline PollStep SubscriberCore::prepare_updates() noexcept {
   if (check_expiry_before(get_next_deadline_ns())) return report_stale();
-  if (is_freshness_withheld(get_next_deadline_ns())) batch_.deadline_rule = {};
+  if (is_freshness_withheld(get_next_deadline_ns())) [[unlikely]]
+    withheld_rule_ = withheld_rule_.value_or(std::exchange(batch_.deadline_rule, {}));
   batch_.end_update_index = expiry_.record_updates(batch_, now_ns_);
   return PollStep::kUpdates;
+}
+
+// For an event end that no update's callback has reported.
+[[gnu::noinline]] PollStep SubscriberCore::report_event_end() noexcept {
+  if (check_expiry_before(batch_.fresh_until_ns)) return report_stale();
+  if (expiry_.is_armed()) expiry_.record_deadline(batch_.fresh_until_ns);
+  batch_.is_event_end_due = false;
+  return PollStep::kEventEnd;
 }
 
 void SubscriberCore::repeat_changes(std::span<const InstrumentHandle> instruments) noexcept {
@@ -289,7 +301,10 @@ inline bool SubscriberCore::can_continue_batch() const noexcept {
 
 inline void SubscriberCore::close_batch() noexcept {
   const auto updates = std::span(batch_.updates).first(batch_.update_count).subspan(first_open_index_);
-  if (!updates.empty()) metrics_.record_batch(updates, now_ns_, poll_update_limit_);
+  if (!updates.empty()) {
+    metrics_.record_batch(updates, withheld_rule_.value_or(batch_.deadline_rule), now_ns_, poll_update_limit_);
+    withheld_rule_.reset();
+  }
   poll_update_count_ += updates.size();
   first_open_index_ = batch_.update_count;
   // The last read of a batch can begin just below kMaxUpdateCount.
@@ -302,7 +317,7 @@ inline void SubscriberCore::close_batch() noexcept {
 // Every update of batch_ must be delivered.
 inline void SubscriberCore::clear_batch() noexcept {
   batch_.apply_delivered_updates();
-  batch_.applied_count = batch_.delivered_count = batch_.update_count = first_open_index_ = 0;
+  batch_.applied_count = batch_.delivered_count = batch_.visible_count = batch_.update_count = first_open_index_ = 0;
 }
 
 // Of the batch's next update or, if it has none, of the state.
@@ -332,6 +347,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
   if (!cause) return PollStep::kDone;
   if (cause == GapCause::kSymbolChange) return change_symbol();
   table_.set_all_handles_invalid(true);
+  batch_.open_event_sequence = detail::PollBatch::kNoOpenEvent;  // The gap has cut it.
   metrics_.record_gap(now_ns_);
   return PollStep::kGap;
 }
@@ -376,6 +392,8 @@ PollStep SubscriberCore::recover() noexcept {
   if (!state) return PollStep::kDone;
 
   recovery_.resume_reading(*view, *state, gap_cause_.value_or(GapCause::kHostRecovery));
+  batch_.open_event_sequence = detail::PollBatch::kNoOpenEvent;
+  batch_.open_event(state->open_event_sequence);
   ++recovery_count_;
   if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
   if (history_.start_reading(*view, *state)) {
@@ -414,6 +432,7 @@ PollStep SubscriberCore::report_incomplete_state() noexcept {
 PollStep SubscriberCore::add_instruments() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
   if (subscription_.has_additions() && view && recovery_.is_addition_due(now_ns_) && recovery_.add_instruments(*view)) {
+    batch_.open_event(subscription_.get_addition_position().open_event_sequence);
     publish_instruments();
     schedule_snapshot_event();
   }
@@ -422,6 +441,7 @@ PollStep SubscriberCore::add_instruments() noexcept {
 
 void SubscriberCore::schedule_snapshot_event() noexcept {
   metrics_.record_callback();
+  batch_.snapshot.is_inside_event = batch_.has_open_event();
   changes_.merge_snapshot();
   stage_ = Stage::kReportSnapshot;
 }
@@ -433,13 +453,25 @@ void SubscriberCore::apply_subscription() noexcept {
   if (!is_batch_open) clear_batch();
   batch_.apply_delivered_updates();
   subscription_.apply_removals(changes_.get_queue());
-  // A callback that threw can have left undelivered updates.
-  const auto is_removed = [&](const detail::PendingUpdate& update) {
-    return !table_.is_followed(update.instrument.index);
-  };
-  const std::span updates = std::span(batch_.updates).first(batch_.update_count).subspan(batch_.delivered_count);
-  batch_.update_count -=
-      static_cast<std::uint32_t>(updates.end() - std::remove_if(updates.begin(), updates.end(), is_removed));
+  remove_undelivered_updates();
+}
+
+// A callback that threw can have left updates of instruments that are no longer followed.
+void SubscriberCore::remove_undelivered_updates() noexcept {
+  std::uint32_t kept_count = batch_.delivered_count;
+  for (std::uint32_t index = kept_count; index < batch_.update_count; ++index) {
+    const detail::PendingUpdate& update = batch_.updates[index];
+    if (table_.is_followed(update.instrument.index)) {
+      batch_.updates[kept_count++] = update;
+      continue;
+    }
+    if (index < batch_.applied_count) --batch_.visible_count;
+    if (!update.is_event_end() || kept_count == 0 || batch_.updates[kept_count - 1].is_event_end()) continue;
+    batch_.updates[kept_count - 1].is_last_subscribed = 1;
+    batch_.is_event_end_due |= kept_count == batch_.delivered_count;
+  }
+  batch_.update_count = kept_count;
+  batch_.applied_count = batch_.visible_count;
 }
 
 void SubscriberCore::publish_position() noexcept {
@@ -548,6 +580,10 @@ std::string SubscriberCore::describe_staleness() const {
   const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != Status::kLive) return diagnosis_.format_reason(status_.get_reason(now_ns));
   const std::size_t incomplete_count = recovery_.count_incomplete_instruments();
+  if (incomplete_count == 0 && batch_.has_open_event()) {
+    return "the instruments of a feed event are not fresh until it ends: first_sequence=" +
+           std::to_string(batch_.open_event_sequence);
+  }
   if (incomplete_count == 0) return {};
   return "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
          "invalid_instrument_count=" +

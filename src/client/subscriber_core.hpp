@@ -78,6 +78,8 @@ class SubscriberCore {
   [[nodiscard]] bool extend_batch() noexcept;
   [[nodiscard]] detail::PollStep begin_poll() noexcept;
   [[nodiscard]] detail::PollStep report_stale() noexcept;
+  [[nodiscard]] bool is_event_end_due() const noexcept { return batch_.is_event_end_due && !batch_.is_conflating; }
+  [[nodiscard]] detail::PollStep report_event_end() noexcept;
   [[nodiscard]] detail::PollStep prepare_updates() noexcept;
   [[nodiscard]] bool check_expiry_before(std::int64_t deadline_ns) noexcept;
   [[nodiscard]] bool is_freshness_withheld(std::int64_t deadline_ns) const noexcept;
@@ -105,6 +107,7 @@ class SubscriberCore {
   [[nodiscard]] bool has_undelivered_events() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
+  void remove_undelivered_updates() noexcept;
   void publish_position() noexcept;
   void publish_instruments() noexcept;
   void check_segment(std::int64_t now_ns) noexcept;
@@ -137,6 +140,7 @@ class SubscriberCore {
   std::uint32_t first_open_index_ = 0;        // Updates of batch_ below it belong to closed batches.
   bool is_read_interrupted_ = false;          // This poll stopped reading at a gap of one record or a new epoch.
   std::optional<GapCause> record_gap_cause_;  // Of the one record after the batch: kFeedGap or kSymbolChange.
+  std::optional<detail::DeadlineRule> withheld_rule_;  // That of the batch, while none of its updates is fresh.
   std::uint64_t recovery_count_ = 0;
 };
 

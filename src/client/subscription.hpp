@@ -42,7 +42,7 @@ class Subscription {
   [[nodiscard]] Progress advance_additions(const SegmentView& view, std::uint64_t ring_position) noexcept;
   // The defined instruments of the last kAdded.
   [[nodiscard]] std::span<const InstrumentHandle> get_added_instruments() const noexcept { return added_instruments_; }
-  [[nodiscard]] FeedPosition get_addition_feed_position() const noexcept { return copies_.get_feed_position(); }
+  [[nodiscard]] const StreamPosition& get_addition_position() const noexcept { return copies_.get_position(); }
   // Whether the last kAdded had a prefix, or a symbol without a definition.
   [[nodiscard]] bool may_addition_lack_symbols() const noexcept { return may_addition_lack_symbols_; }
   [[nodiscard]] bool has_prefixes() const noexcept { return !prefixes_.is_empty(); }

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "feed/expiring_trace.hpp"
+#include "feed/files/event_ends.hpp"
 #include "feed/files/read_ahead_trace.hpp"
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
@@ -84,8 +85,10 @@ MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFil
   options.user_kind_count = config.user_kind_count;
   options.csv = config.csv;
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
-  MeasuredTrace input = apply_speed(measure_files(config, files, options, use), config);
+  MeasuredTrace input = measure_files(config, files, options, use);
   const bool is_replay = use != TraceUse::kConversion;
+  if (is_replay) input.trace = complete_event_ends(std::move(input.trace));
+  input = apply_speed(std::move(input), config);
   if (is_replay || get_refresh_cycle_ns(config) != 0) input.trace = flatten_snapshots(std::move(input.trace));
   if (is_replay) {
     if (input.may_be_stale)

@@ -58,6 +58,7 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
     }
     const Update& update = updates[index];
     if (is_plain(update.kind) && update.instrument_id < state_.instrument_count) [[likely]] {
+      state_.apply_event_step(update, state_.next_sequence);
       detail::apply_update(entries_[update.instrument_id], update, state_.next_sequence++, state_.feed_gap);
       user_values_.apply_update(update.instrument_id, update);
     } else {

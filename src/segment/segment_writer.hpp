@@ -107,6 +107,8 @@ class SegmentWriter : public SegmentView {
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
     append_record(update, origin_time_ns);
   }
+  // Only for a backtest, whose recording can lack sequences. A control record must follow.
+  void skip_sequences(std::uint64_t count) noexcept { state_.next_sequence += count; }
   void append_heartbeat(std::int64_t origin_time_ns) noexcept;
   // Changes the epoch without a gap. origin_time_ns is a heartbeat, and like clock_bound of the new publisher's clock.
   void continue_in_epoch(const Epoch& epoch, const EpochStart& epoch_start, const ClockBound& clock_bound,
@@ -167,6 +169,7 @@ class SegmentWriter : public SegmentView {
         }
       }
       state_.apply_feed_step(update.reserved, first_sequence + index);
+      state_.apply_event_step(update, first_sequence + index);
       return key;
     };
     const std::uint64_t count = ring_writer_.append_run<Width>(max_count, first_sequence, get_run_update, get_key);
@@ -185,6 +188,7 @@ class SegmentWriter : public SegmentView {
       table_writer_.get_prefetcher().prefetch_row(update.instrument_id, update.kind);
       state_.skip_plain(position, sequence, origin_time_ns);
       state_.apply_feed_step(update.reserved, sequence);
+      state_.apply_event_step(update, sequence);
     } else {
       append_unindexed_record(update, origin_time_ns);
     }

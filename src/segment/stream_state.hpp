@@ -6,6 +6,7 @@
 
 #include "core/unaligned.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/feed_event.hpp"
 #include "furlong/update.hpp"
 #include "segment/feed_order.hpp"
 
@@ -38,7 +39,7 @@ inline constexpr UpdateKind kFeedMarkRecord{135};      // Sets the FeedMark.
 
 // In a stream, Update::reserved is the update's feed step. It is 0 for the last update of the feed's next message. A
 // message without updates has a placeholder.
-inline constexpr std::uint16_t kPartialStep = 1;  // Its message has further updates.
+inline constexpr std::uint16_t kPartialStep = detail::kPartialMessageStep;  // Its message has further updates.
 
 // Compares every byte, the feed step included.
 [[nodiscard]] inline bool is_identical(const Update& left, const Update& right) noexcept {
@@ -193,6 +194,9 @@ struct StreamPosition {
   // The last message of which only some updates were included, and their number.
   std::uint64_t partial_feed_sequence = 0;
   std::uint64_t partial_update_count = 0;
+  // The first sequence of a feed event of which only some updates were included, or 0. An entry with this sequence or a
+  // later one has a part of that event.
+  std::uint64_t open_event_sequence = 0;
 
   [[nodiscard]] bool is_in_session(std::uint64_t session_id, std::uint64_t generation) const noexcept {
     return feed_session_id == session_id && feed_generation == generation;
@@ -210,6 +214,11 @@ struct StreamPosition {
   }
   [[nodiscard]] StateVersion get_version() const noexcept { return {feed_generation, get_feed_position()}; }
 
+  // Every update of the stream must be passed here, in order.
+  void apply_event_step(const Update& update, std::uint64_t sequence) noexcept {
+    const std::uint64_t first_sequence = open_event_sequence != 0 ? open_event_sequence : sequence;
+    open_event_sequence = detail::continues_event(update) ? first_sequence : 0;
+  }
   // Accounts for the feed step of the update with `sequence`, in any order relative to next_sequence.
   void apply_feed_step(std::uint16_t step, std::uint64_t sequence) noexcept {
     if (step == 0) [[likely]]
@@ -257,7 +266,8 @@ struct StreamState : StreamPosition {
            (first_sequence >= get_feed_position().next_sequence && (!has_messages || feed_mark.is_late == 0));
   }
 
-  // Accounts for a plain record at `position`, and for the plain records before it, except for their feed steps.
+  // Accounts for a plain record at `position`, and for the plain records before it, except for their feed and event
+  // steps.
   void skip_plain(std::uint64_t position, std::uint64_t sequence, std::int64_t record_origin_time_ns) noexcept {
     ring_position = position + 1;
     next_sequence = sequence + 1;
@@ -273,6 +283,7 @@ struct StreamState : StreamPosition {
     origin_time_ns = record.origin_time_ns;
     next_sequence = record.sequence + (is_control(update.kind) ? 0 : 1);
     apply_feed_step(update.reserved, record.sequence);
+    if (!is_control(update.kind)) apply_event_step(update, record.sequence);
     if (is_plain(update.kind) && update.instrument_id < instrument_count) [[likely]]
       return;
     if (has_instrument(update)) {

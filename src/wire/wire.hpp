@@ -62,13 +62,13 @@ struct ChunkHeader {
   std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with other entries.
 
   static auto tie_fields(auto& chunk) noexcept {
-    static_assert(sizeof(StreamPosition) == 112, "append each new field to this list");
+    static_assert(sizeof(StreamPosition) == 120, "append each new field to this list");
     auto& state = chunk.position;
     return std::tie(chunk.header, chunk.first_instrument_id, chunk.end_instrument_id, chunk.base_sequence,
                     chunk.table_checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
                     state.feed_session_id, state.feed_sequence_offset, state.feed_gap.sequence, state.instrument_count,
                     state.former_symbol_count, state.coverage.lacks_snapshot, state.coverage.complete_from,
-                    state.partial_feed_sequence, state.partial_update_count);
+                    state.partial_feed_sequence, state.partial_update_count, state.open_event_sequence);
   }
 };
 
@@ -200,7 +200,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 200 && kFixedSize<ProbeMessage> == 112);
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
 static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 536);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 

@@ -12,8 +12,11 @@ namespace {
 
 class RandomHistory {
  public:
-  explicit RandomHistory(std::uint64_t seed)
-      : random_(seed), feed_(~seed, seed % 2 == 0 ? 40 : 2000), host_(generate_geometry()) {
+  RandomHistory(std::uint64_t seed, bool has_long_events)
+      : has_long_events_(has_long_events),
+        random_(seed),
+        feed_(~seed, seed % 2 == 0 ? 40 : 2000),
+        host_(generate_geometry()) {
     readers_.emplace_back(host_, std::vector<std::string>{});
     readers_.emplace_back(host_, std::vector<std::string>{}, true);
     add_filtered_reader();
@@ -41,6 +44,7 @@ class RandomHistory {
         recover_host();
       }
     }
+    if (has_long_events_) host_.publish(feed_.generate_update(host_.get_epoch()));  // It ends the last event.
     for (CheckingReader& reader : readers_) {
       for (int round = 0; round < 3; ++round) {
         test_time_ns += 20 * kMillisecondNs;
@@ -66,6 +70,12 @@ class RandomHistory {
             .user_kind_count = RandomFeed::kUserKindCount};
   }
 
+  Update generate_update() {
+    Update update = feed_.generate_update(host_.get_epoch());
+    if (has_long_events_ && random_() % 4 != 0) update.flags &= ~kEndOfEventFlag;
+    return update;
+  }
+
   void add_filtered_reader() {
     std::vector<std::string> symbols = {"S0"};
     for (std::uint32_t index = 1; index < RandomFeed::kSymbolCount; ++index) {
@@ -89,7 +99,7 @@ class RandomHistory {
 
   void publish_updates() {
     for (std::uint64_t count = 1 + random_() % (random_() % 8 == 0 ? 200 : 6); count != 0; --count) {
-      host_.append(feed_.generate_update(host_.get_epoch()));
+      host_.append(generate_update());
     }
     if (random_() % 8 != 0) host_.get_writer().commit();
   }
@@ -103,8 +113,7 @@ class RandomHistory {
     }
     poll_reader();
     EpochModel& epoch = host_.get_epoch();
-    for (std::uint64_t count = random_() % 4; count != 0; --count)
-      host_.publish_elsewhere(feed_.generate_update(epoch));
+    for (std::uint64_t count = random_() % 4; count != 0; --count) host_.publish_elsewhere(generate_update());
     if (random_() % 2 == 0) {
       host_.install_current_state();
       return;
@@ -120,6 +129,7 @@ class RandomHistory {
     host_.begin_epoch(table);
   }
 
+  bool has_long_events_;
   std::mt19937_64 random_;
   RandomFeed feed_;
   TestHost host_;
@@ -127,12 +137,12 @@ class RandomHistory {
   std::vector<CheckingReader*> changing_readers_;
 };
 
-TEST(SubscriberProperty, AgreesWithModelInRandomHistories) {
+void check_random_histories(bool has_long_events) {
   const char* const seed_count_text = std::getenv("FURLONG_PROPERTY_SEEDS");
   const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 300;
   std::array<std::uint64_t, 6> gap_counts{};
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
-    RandomHistory history(seed);
+    RandomHistory history(seed, has_long_events);
     history.run();
     for (const CheckingReader& reader : history.get_readers()) {
       ASSERT_EQ(reader.get_violation(), "") << "seed=" << seed;
@@ -145,6 +155,10 @@ TEST(SubscriberProperty, AgreesWithModelInRandomHistories) {
     EXPECT_GT(gap_counts[cause], 0U) << "no history had a gap of cause " << get_name(static_cast<GapCause>(cause));
   }
 }
+
+TEST(SubscriberProperty, AgreesWithModelInRandomHistories) { check_random_histories(false); }
+
+TEST(SubscriberProperty, ShowsNoPartOfAnEventAsFreshInRandomHistories) { check_random_histories(true); }
 
 TEST(SubscriberProperty, CheckerDetectsPlantedBugs) {
   const auto find_violation = [](const auto& write_wrongly) {

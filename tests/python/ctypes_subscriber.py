@@ -18,7 +18,8 @@ class Options(Structure):
 class Delivery(Structure):
     """Also the start of a FurlongChange."""
 
-    _fields_ = [("epoch", c_uint64 * 2), ("sequence", c_uint64), ("instrument", c_uint32), ("fresh_until_ns", c_int64)]
+    _fields_ = [("epoch", c_uint64 * 2), ("sequence", c_uint64), ("instrument", c_uint32), ("is_event_end", c_bool),
+                ("fresh_until_ns", c_int64)]
 
 
 class Snapshot(Structure):
@@ -26,6 +27,7 @@ class Snapshot(Structure):
 
 
 DeliveryCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p, POINTER(Delivery))
+EventEndCallback = ctypes.CFUNCTYPE(None, c_void_p)
 GapCallback = ctypes.CFUNCTYPE(None, c_void_p, c_void_p)
 SnapshotCallback = ctypes.CFUNCTYPE(None, c_void_p, POINTER(Snapshot))
 StatusCallback = ctypes.CFUNCTYPE(None, c_void_p, c_int)
@@ -33,22 +35,24 @@ StatusCallback = ctypes.CFUNCTYPE(None, c_void_p, c_int)
 
 class Handler(Structure):
     _fields_ = [("context", c_void_p), ("on_update", DeliveryCallback), ("on_gap", GapCallback),
-                ("on_snapshot", SnapshotCallback), ("on_status", StatusCallback), ("on_change", DeliveryCallback)]
+                ("on_snapshot", SnapshotCallback), ("on_status", StatusCallback), ("on_change", DeliveryCallback),
+                ("on_event_end", EventEndCallback)]
 
 
 class CSubscriber:
-    def __init__(self, library_path, poll_name, symbols, directory, max_age_ns, conflate, start_after=((0, 0), 0)):
+    def __init__(self, library_path, poll_name, symbols, directory, max_age_ns, conflate, start_after=((0, 0), 0),
+                 stream="python"):
         self.library = ctypes.CDLL(library_path)
         self.library.furlong_subscriber_open.restype = c_void_p
         self.library.furlong_subscriber_get_fresh_quote.restype = c_bool
         self.poll_function = getattr(self.library, f"furlong_subscriber_{poll_name}")
         symbol_array = (c_char_p * len(symbols))(*(symbol.encode() for symbol in symbols))
-        options = Options(b"python", symbol_array, len(symbols), bytes(directory), max_age_ns=max_age_ns,
+        options = Options(stream.encode(), symbol_array, len(symbols), bytes(directory), max_age_ns=max_age_ns,
                           conflate=conflate, start_after_epoch=start_after[0], start_after_sequence=start_after[1])
         self.handle = c_void_p(self.library.furlong_subscriber_open(ctypes.byref(options), None))
         assert self.handle
 
-    def poll(self, on_gap, on_snapshot, on_status, on_update=None, on_change=None):
+    def poll(self, on_gap, on_snapshot, on_status, on_update=None, on_change=None, on_event_end=None):
         def deliver_snapshot(_context, pointer):
             snapshot = pointer.contents
             on_snapshot(SimpleNamespace(changed_instruments=snapshot.changed_instruments[:snapshot.changed_count]))
@@ -56,6 +60,8 @@ class CSubscriber:
         handler = Handler(on_gap=GapCallback(lambda _context, gap: on_gap(gap)),
                           on_snapshot=SnapshotCallback(deliver_snapshot),
                           on_status=StatusCallback(lambda _context, status: on_status(furlong.Status(status))))
+        if on_event_end:
+            handler.on_event_end = EventEndCallback(lambda _context: on_event_end())
         callback = DeliveryCallback(lambda _context, _value, delivery: (on_update or on_change)(delivery.contents))
         setattr(handler, "on_update" if on_update else "on_change", callback)
         self.poll_function(self.handle, ctypes.byref(handler))

@@ -107,6 +107,12 @@ class FeedRun {
   [[nodiscard]] std::uint64_t get_gap_end_index() const { return gap_end_index_; }
   [[nodiscard]] std::uint64_t get_size() const { return entries_.size(); }
   [[nodiscard]] const FeedEntry& get_entry(std::uint64_t index) const { return entries_[index]; }
+  // Whether the update after the one at `index` belongs to the same event.
+  [[nodiscard]] bool continues_event(std::uint64_t index) const {
+    const FeedEntry& entry = entries_[index];
+    if (index + 1 < get_size() && entries_[index + 1].sequence == entry.sequence) return true;
+    return entry.update.kind != UpdateKind::kFeedGap && (entry.update.flags & (kEndOfEventFlag | kRefreshFlag)) == 0;
+  }
   [[nodiscard]] const std::vector<FeedItem>& get_sent_items() const { return sent_items_; }  // Without heartbeats.
   // The number of updates that `position` includes. Empty if the run never reached it.
   [[nodiscard]] std::optional<std::uint64_t> find_index(const FeedPosition& position) const;

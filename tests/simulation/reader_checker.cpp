@@ -322,6 +322,8 @@ void ReaderChecker::on_change(const InstrumentState& state, const Change& change
   changed_symbols_.erase(symbol_index);
   check_candidates([&](const Cursor& cursor) {
     check_values(symbol_index, cursor, get_valid_values(subscriber_, change.instrument, state));
+    check_whole_event(cursor);
+    require(!change.is_fresh() || is_fresh(symbol_index), "P9: a change is fresh although its instrument is not");
   });
   if (state.has_valid(kDefinitionValid)) is_bound_[symbol_index] = true;
   if (change.is_fresh()) check_freshness();
@@ -329,7 +331,9 @@ void ReaderChecker::on_change(const InstrumentState& state, const Change& change
 
 void ReaderChecker::check_content(const Update& update, const Delivery& delivery, const Cursor& cursor) {
   const FeedEntry& entry = get_next_entry(cursor);
-  const Cursor next{cursor.run_index, cursor.index + 1};
+  const Cursor next = find_visible_cursor(delivery, {cursor.run_index, cursor.index + 1});
+  check_whole_event(next);
+  require(!delivery.is_fresh() || !lacks_rest_of_event(next), "P9: a fresh update of an event that is not whole");
   if (update.kind == UpdateKind::kInvalidation) {
     require(!entry.is_applicable, "P1: an invalidation replaced a valid update");
     if (entry.symbol_index != FeedEntry::kNoSymbol && is_subscribed_[entry.symbol_index]) {
@@ -344,7 +348,48 @@ void ReaderChecker::check_content(const Update& update, const Delivery& delivery
     expected.source_time_ns = update.source_time_ns;
   }
   require(is_same_update(update, expected), "P1: an update differs from the feed");
+  // The state cannot show whether the id had a symbol before a later definition in the same event.
+  const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+  for (std::uint64_t index = cursor.index + 1; index < next.index && !delivery.is_fresh(); ++index) {
+    const Update& later = run.get_entry(index).update;
+    if (later.kind == UpdateKind::kDefinition && later.instrument_id == entry.update.instrument_id) return;
+  }
   check_delivered_state(entry.is_applicable ? entry.symbol_index : FeedEntry::kNoSymbol, update, delivery, next);
+}
+
+Cursor ReaderChecker::find_visible_cursor(const Delivery& delivery, const Cursor& next) const {
+  const FeedRun& run = truth_.feed.get_run(next.run_index);
+  Cursor cursor = next;
+  for (std::uint64_t sequence = delivery.sequence; sequence != subscriber_.get_sequence(); ++sequence, ++cursor.index) {
+    require(cursor.index < run.get_size() && run.continues_event(cursor.index - 1),
+            "P9: the state in on_update is not within the update's event");
+  }
+  return cursor;
+}
+
+bool ReaderChecker::is_fresh(std::uint32_t symbol_index) const {
+  const auto instrument = subscriber_.find_instrument(get_symbol(symbol_index));
+  return instrument && subscriber_.get_fresh_trading_status(*instrument);
+}
+
+// Whether `cursor` is inside an event that has no end yet, or a further update that the subscriber would get.
+bool ReaderChecker::lacks_rest_of_event(const Cursor& cursor) const {
+  const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+  for (std::uint64_t index = cursor.index; index != 0 && run.continues_event(index - 1); ++index) {
+    if (index == run.get_size()) return true;
+    const FeedEntry& entry = run.get_entry(index);
+    if (entry.is_applicable && is_subscribed_[entry.symbol_index] && is_bound_[entry.symbol_index]) return true;
+  }
+  return false;
+}
+
+void ReaderChecker::check_whole_event(const Cursor& cursor) const {
+  if (!lacks_rest_of_event(cursor)) return;
+  const FeedRun& run = truth_.feed.get_run(cursor.run_index);
+  for (std::uint64_t index = cursor.index; index != 0 && run.continues_event(index - 1); --index) {
+    const FeedEntry& entry = run.get_entry(index - 1);
+    require(!entry.is_applicable || !is_fresh(entry.symbol_index), "P9: a part of an event is fresh");
+  }
 }
 
 void ReaderChecker::check_trade_order(const Cursor& cursor) {
@@ -367,7 +412,10 @@ void ReaderChecker::check_delivered_state(std::uint32_t symbol_index, const Upda
   check_values(symbol_index, next, reported);
   is_bound_[symbol_index] = true;
   // However much was lost before, the update that states a field makes it valid at once.
-  const unsigned fields = get_restated_fields(update.kind) & get_true_state(symbol_index, next).existing_fields;
+  // Only a malformed update later in its event can undo that.
+  const TrueState expected = get_true_state(symbol_index, next);
+  const unsigned undone_fields = subscriber_.get_sequence() != delivery.sequence ? expected.optional_fields : 0;
+  const unsigned fields = get_restated_fields(update.kind) & expected.existing_fields & ~undone_fields;
   if ((fields & ~reported.existing_fields) != 0) {
     truth_.report_liveness_violation("P7: a restated field is not valid");
   }
@@ -481,6 +529,7 @@ void ReaderChecker::check_all_states() {
     for (std::uint32_t index = 0; index < is_subscribed_.size(); ++index) {
       if (is_subscribed_[index]) check_state(index, cursor);
     }
+    check_whole_event(cursor);
   });
 }
 
@@ -560,6 +609,7 @@ void ReaderChecker::check_fresh_query() {
   is_live_ = subscriber_.get_status() == Status::kLive;
   if (is_live_) {
     check_freshness();
+    check_candidates([&](const Cursor& cursor) { check_whole_event(cursor); });
     check_agreement();
   }
   require(is_live_ || !subscriber_.get_fresh_quote({0}), "P6: a fresh quote while not live");

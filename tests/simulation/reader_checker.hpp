@@ -10,7 +10,8 @@
 
 namespace furlong::simulation {
 
-// A real Subscriber and the checks of P1, P2, P4, P6 and P7 on what it reports. A wrong answer is a std::runtime_error.
+// A real Subscriber and the checks of P1, P2, P4, P6, P7 and P9 on what it reports. A wrong answer is a
+// std::runtime_error.
 class ReaderChecker {
  public:
   ReaderChecker(Truth& truth, const Host& host, Random& random);
@@ -78,6 +79,11 @@ class ReaderChecker {
   void check_content(const Update& update, const Delivery& delivery, const Cursor& cursor);
   void check_delivered_state(std::uint32_t symbol_index, const Update& update, const Delivery& delivery,
                              const Cursor& next);
+  // The position of the state that queries have in on_update, whose update precedes `next`.
+  [[nodiscard]] Cursor find_visible_cursor(const Delivery& delivery, const Cursor& next) const;
+  [[nodiscard]] bool is_fresh(std::uint32_t symbol_index) const;
+  [[nodiscard]] bool lacks_rest_of_event(const Cursor& cursor) const;
+  void check_whole_event(const Cursor& cursor) const;
   void check_trade_order(const Cursor& cursor);
   void check_values(std::uint32_t symbol_index, const Cursor& cursor, const TrueState& reported);
   void check_state(std::uint32_t symbol_index, const Cursor& cursor) {

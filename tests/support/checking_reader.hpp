@@ -35,6 +35,7 @@ class CheckingReader {
     const std::size_t update_count = subscriber_.poll(*this);
     order_.record_deadline(subscriber_.get_fresh_until_ns());
     order_.require_no_open_gap();
+    require(!is_event_end_expected_, "on_event_end did not follow the end of an event");
     check_answers();
     return update_count;
   }
@@ -93,17 +94,38 @@ class CheckingReader {
     const EpochModel::Event& expected = epoch_->get_event(++sequence_);
     require(have_same_bytes(update, expected.update), "an update differs from the published one");
     require(is_subscribed(sequence_), "an update is not subscribed");
+    check_event_order(delivery);
     const InstrumentState state = epoch_->get_state(expected.update.instrument_id, sequence_);
     require(subscriber_.get_symbol(delivery.instrument) == state.symbol.get_text(), "an update has the wrong handle");
-    require(subscriber_.get_last_state(delivery.instrument) == state, "the state is wrong in on_update");
-    require(!state.has_valid(kDefinitionValid | kStatusValid) ||
+    const std::uint64_t visible_sequence = subscriber_.get_sequence();
+    if (!require(visible_sequence >= sequence_ && visible_sequence <= find_event_end(sequence_),
+                 "get_sequence is outside the event in on_update"))
+      return;
+    const InstrumentState visible_state = epoch_->get_state(expected.update.instrument_id, visible_sequence);
+    require(subscriber_.get_last_state(delivery.instrument) == visible_state, "the state is wrong in on_update");
+    const bool is_partial = is_event_partial(sequence_, visible_sequence);
+    require(!is_partial || (delivery.fresh_until_ns == kNeverFreshNs && !delivery.is_event_end &&
+                            !subscriber_.get_fresh_trading_status(delivery.instrument)),
+            "a part of an event is fresh in on_update");
+    const bool is_valid = visible_state.has_valid(kDefinitionValid | kStatusValid);
+    const bool was_defined = state.has_valid(kDefinitionValid);
+    require(was_defined || delivery.fresh_until_ns == kNeverFreshNs,
+            "an update of an id without a symbol can be fresh");
+    require(!is_valid || is_defined_between(expected.update.instrument_id, sequence_, visible_sequence) ||
+                epoch_->get_event(visible_sequence).open_event_sequence != 0 ||
                 delivery.fresh_until_ns == subscriber_.get_fresh_until_ns(),
             "an update of a valid instrument does not have the subscriber's deadline");
     if (delivery.fresh_until_ns == kNeverFreshNs) return;
-    require(state.has_valid(kDefinitionValid | kStatusValid), "an update of an invalid instrument can be fresh");
+    require(is_valid, "an update of an invalid instrument can be fresh");
     const std::int64_t max_age_ns = subscriber_.get_max_age_ns();
     require(delivery.fresh_until_ns == expected.origin_time_ns + max_age_ns - max_age_ns / 1024,
             "an update has the wrong deadline");
+  }
+
+  void on_event_end() {
+    order_.record_deadline(subscriber_.get_fresh_until_ns());
+    unended_sequence_ = 0;
+    is_event_end_expected_ = false;
   }
 
   void on_change(const InstrumentState& state, const Change& change) {
@@ -121,8 +143,9 @@ class CheckingReader {
     if (!expected_state.has_valid(kVolumeValid)) expected_state.volume = 0;
     if (!expected_state.has_valid(kUserValuesValid)) expected_state.user_kinds = 0;
     require(state == expected_state && change.sequence == state.sequence, "the state is wrong in on_change");
-    require(change.fresh_until_ns ==
-                (state.has_valid(kDefinitionValid | kStatusValid) ? subscriber_.get_fresh_until_ns() : kNeverFreshNs),
+    const bool can_be_fresh =
+        state.has_valid(kDefinitionValid | kStatusValid) && !is_withheld(state, change.fresh_until_ns != kNeverFreshNs);
+    require(change.fresh_until_ns == (can_be_fresh ? subscriber_.get_fresh_until_ns() : kNeverFreshNs),
             "a change has the wrong deadline");
     const bool is_repeated = expired_symbols_.erase(symbol) != 0;
     if (state.has_valid(kDefinitionValid | kStatusValid) && !change.is_fresh()) expired_symbols_.insert(symbol);
@@ -141,6 +164,7 @@ class CheckingReader {
   void on_gap(const Gap& gap) {
     order_.record_deadline(subscriber_.get_fresh_until_ns());
     ++gap_counts_[static_cast<int>(gap.cause)];
+    unended_sequence_ = 0;
     if (gap.is_part_of_snapshot()) {
       require(epoch_ != nullptr && gap.epoch == epoch_->get_epoch() && gap.last_sequence <= sequence_,
               "an incomplete state was reported without its snapshot");
@@ -194,6 +218,44 @@ class CheckingReader {
   bool require(bool condition, const char* message) {
     if (!condition && violation_.empty()) violation_ = message + (": after_sequence=" + std::to_string(sequence_));
     return condition;
+  }
+
+  // The last published sequence of the event of `sequence`.
+  [[nodiscard]] std::uint64_t find_event_end(std::uint64_t sequence) const {
+    while (sequence < epoch_->get_last_sequence() && epoch_->get_event(sequence).open_event_sequence != 0) ++sequence;
+    return sequence;
+  }
+  [[nodiscard]] bool is_defined_between(std::uint32_t instrument_id, std::uint64_t sequence,
+                                        std::uint64_t last_sequence) const {
+    while (sequence++ != last_sequence) {
+      const Update& update = epoch_->get_event(sequence).update;
+      if (update.kind == UpdateKind::kDefinition && update.instrument_id == instrument_id) return true;
+    }
+    return false;
+  }
+  // Whether the state after visible_sequence lacks the end of the event of `sequence`, or a followed update of it.
+  [[nodiscard]] bool is_event_partial(std::uint64_t sequence, std::uint64_t visible_sequence) const {
+    const std::uint64_t end = find_event_end(sequence);
+    if (end <= visible_sequence) return epoch_->get_event(end).open_event_sequence != 0;
+    for (std::uint64_t later = visible_sequence + 1; later <= end; ++later) {
+      const EpochModel::Event& event = epoch_->get_event(later);
+      const InstrumentState state = epoch_->get_state(event.update.instrument_id, later);
+      if (event.update.kind == UpdateKind::kFeedGap || (state.is_defined != 0 && is_followed(state.symbol.get_text())))
+        return true;
+    }
+    return epoch_->get_event(end).open_event_sequence != 0;
+  }
+  // Whether an event keeps `state` from being fresh. If only unsubscribed updates of it remain, both are right.
+  [[nodiscard]] bool is_withheld(const InstrumentState& state, bool is_shown_as_fresh) const {
+    const std::uint64_t first_sequence = epoch_ != nullptr ? epoch_->get_event(sequence_).open_event_sequence : 0;
+    return first_sequence != 0 && state.sequence >= first_sequence &&
+           (!is_shown_as_fresh || is_event_partial(state.sequence, sequence_));
+  }
+  void check_event_order(const Delivery& delivery) {
+    require(!is_event_end_expected_ && (unended_sequence_ == 0 || find_event_end(unended_sequence_) >= sequence_),
+            "an event ended without on_event_end");
+    unended_sequence_ = sequence_;
+    is_event_end_expected_ = delivery.is_event_end;
   }
 
   [[nodiscard]] bool is_subscribed(std::uint64_t sequence) {
@@ -311,7 +373,8 @@ class CheckingReader {
       const InstrumentState state = subscriber_.get_last_state({index});
       require(epoch_ != nullptr || state == InstrumentState{}, "a state precedes the first snapshot");
       const auto check_answer = [&](const auto& answer, std::uint8_t field, const auto& value) {
-        const bool is_expected = is_live && state.has_valid(field | kDefinitionValid | kStatusValid);
+        const bool is_expected = is_live && state.has_valid(field | kDefinitionValid | kStatusValid) &&
+                                 !is_withheld(state, answer.has_value());
         require(is_expected ? answer == value : !answer, "a fresh query is wrong");
       };
       check_answer(subscriber_.get_fresh_quote({index}), kQuoteValid, state.quote);
@@ -334,7 +397,9 @@ class CheckingReader {
   std::set<std::string> symbols_;
   std::set<std::string> prefixes_;
   std::set<std::string> awaited_symbols_;  // Added, and not known to have had their snapshot.
-  bool is_state_ahead_ = false;            // Queries in on_gap already see the snapshot.
+  std::uint64_t unended_sequence_ = 0;     // Of the last on_update, until on_event_end or a gap.
+  bool is_event_end_expected_ = false;
+  bool is_state_ahead_ = false;  // Queries in on_gap already see the snapshot.
   std::span<const InstrumentHandle> added_instruments_;
   std::map<std::string, Change> changes_;  // Not delivered yet.
   std::set<std::string> expired_symbols_;  // Their last change was not fresh.

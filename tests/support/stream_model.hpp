@@ -23,6 +23,7 @@ class EpochModel {
     std::int64_t origin_time_ns = 0;
     std::uint64_t next_feed_sequence = 1;
     std::uint64_t last_feed_gap = 0;
+    std::uint64_t open_event_sequence = 0;  // The first of the feed event that has not ended with this update, or 0.
   };
 
   // `initial_states` are indexed by id. Sequence 0 denotes them.
@@ -60,6 +61,9 @@ class EpochModel {
     } else {
       if (update.kind == UpdateKind::kDefinition) event.update.flags |= end_earlier_state(update, sequence);
       apply_to_instrument(event.update, sequence);
+      if (update.reserved == kPartialStep || (update.flags & (kEndOfEventFlag | kRefreshFlag)) == 0)
+        event.open_event_sequence =
+            events_.back().open_event_sequence != 0 ? events_.back().open_event_sequence : sequence;
     }
     events_.push_back(event);
     newest_time_ns_ = origin_time_ns;

@@ -72,7 +72,8 @@ class ModelWriter {
                                   .feed_sequence_offset = event.next_feed_sequence - (sequence + 1),
                                   .feed_gap = {event.last_feed_gap},
                                   .instrument_count = table.size(),
-                                  .former_symbol_count = former_symbols.size()};
+                                  .former_symbol_count = former_symbols.size(),
+                                  .open_event_sequence = event.open_event_sequence};
     detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count);
     for (std::size_t index = 0; index < table.size(); ++index) {
       for (std::uint32_t kind_index = 0; kind_index < values.get_kind_count(); ++kind_index) {

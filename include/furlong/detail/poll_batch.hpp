@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <span>
@@ -7,6 +8,7 @@
 #include <utility>
 
 #include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/feed_event.hpp"
 #include "furlong/detail/user_values.hpp"
 #include "furlong/events.hpp"
 
@@ -14,7 +16,7 @@
 // the handler. Not part of the public API.
 namespace furlong::detail {
 
-enum class PollStep : std::uint8_t { kDone, kUpdates, kChange, kGap, kSnapshot, kStatus, kPastUpdate };
+enum class PollStep : std::uint8_t { kDone, kUpdates, kEventEnd, kChange, kGap, kSnapshot, kStatus, kPastUpdate };
 
 // What remains of a call of poll_pending.
 struct PendingWork {
@@ -38,6 +40,11 @@ struct DeadlineRule {
   [[nodiscard]] std::int64_t get_deadline(std::int64_t origin_time_ns) const noexcept {
     return static_cast<std::int64_t>((static_cast<std::uint64_t>(origin_time_ns) & origin_mask) + offset_ns);
   }
+  // The rule that gives the earlier deadline of the two. Both are for one epoch.
+  [[nodiscard]] DeadlineRule intersect(const DeadlineRule& other) const noexcept {
+    if (origin_mask == 0 || other.origin_mask == 0) return {};
+    return static_cast<std::int64_t>(offset_ns - other.offset_ns) < 0 ? *this : other;
+  }
   friend bool operator==(const DeadlineRule&, const DeadlineRule&) = default;
 };
 
@@ -47,7 +54,16 @@ struct alignas(64) PendingUpdate {
   std::uint64_t sequence;
   std::int64_t origin_time_ns;
   InstrumentHandle instrument;
+  std::uint32_t is_last_subscribed;  // 1 if its event continues, but with no update for this subscriber.
+
+  // Completes the copy of a slot.
+  void set_instrument(std::uint32_t handle) noexcept {
+    instrument = {handle};
+    is_last_subscribed = 0;
+  }
+  [[nodiscard]] bool is_event_end() const noexcept { return !continues_event(update) || is_last_subscribed != 0; }
 };
+static_assert(sizeof(PendingUpdate) == 64);
 
 struct alignas(64) SubscribedInstrument {
   InstrumentState state;
@@ -76,25 +92,33 @@ struct InvalidHandles {
   return kind == UpdateKind::kStatus || kind == UpdateKind::kDefinition || kind == UpdateKind::kInvalidation;
 }
 
+// Invariant: whenever the program runs, the states that it can query include every subscribed update of a feed event or
+// none, except for the one event from open_event_sequence on, whose instruments are not fresh.
 struct PollBatch {
   static constexpr std::uint32_t kMaxUpdateCount = 64;  // Of one read.
   static constexpr std::uint32_t kCapacity = 6 * kMaxUpdateCount;
+  // A read goes up to this many records further, to the end of an event.
+  static constexpr std::uint32_t kMaxEventSize = 1024;
+  static constexpr std::uint64_t kNoOpenEvent = ~std::uint64_t{0};
 
   SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
   UserValueTable* user_values =
       nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
   std::uint32_t instrument_count = 0;
   // Indexes into `updates`.
-  std::uint32_t applied_count = 0;     // The instruments' states include the updates below it.
-  std::uint32_t delivered_count = 0;   // So do `sequence` and fresh_until_ns.
+  std::uint32_t applied_count = 0;    // The instruments' states include the updates below it.
+  std::uint32_t delivered_count = 0;  // So does fresh_until_ns.
+  std::uint32_t visible_count = 0;  // So do `sequence` and queries: the delivered updates and the rest of their event.
   std::uint32_t end_update_index = 0;  // Of the updates that a kUpdates step delivers.
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
   bool is_conflating = false;
   bool is_polling = false;
   bool is_delivering_change = false;  // From a kChange step until its callback has ended.
+  bool is_event_end_due = false;      // An event has ended, and on_event_end has not been called yet.
   Epoch epoch;
   std::uint64_t sequence = 0;
+  std::uint64_t open_event_sequence = kNoOpenEvent;  // The first of an event that the states include in part.
   std::int64_t fresh_until_ns = kNeverFreshNs;
   std::int64_t max_age_ns = 0;
   FeedGapMark feed_gap;
@@ -109,38 +133,61 @@ struct PollBatch {
   InstrumentState changed_state;
   Update past_update;  // One from before the first snapshot.
   Delivery past_delivery;
-  std::array<PendingUpdate, kCapacity> updates{};
+  std::array<PendingUpdate, kCapacity + kMaxEventSize> updates{};
 
   // Precedes every use of delivered_count, `sequence` and fresh_until_ns.
   void advance_position() noexcept {
     if (current_update == nullptr) return;
     delivered_count = static_cast<std::uint32_t>(current_update - updates.data()) + 1;
-    sequence = current_update->sequence;
     fresh_until_ns = deadline_rule.get_deadline(current_update->origin_time_ns);
     current_update = nullptr;
+    if (delivered_count <= visible_count) return;
+    std::uint32_t count = delivered_count;
+    while (count != update_count && !updates[count - 1].is_event_end()) ++count;
+    make_visible(count);
+  }
+  void make_visible(std::uint32_t count) noexcept {
+    visible_count = count;
+    sequence = updates[count - 1].sequence;
+  }
+  // Whether the update or the state with last_sequence is, or includes, a part of an event that has not ended.
+  [[nodiscard]] bool is_in_open_event(std::uint64_t last_sequence) const noexcept {
+    return last_sequence >= open_event_sequence;
+  }
+  [[nodiscard]] bool has_open_event() const noexcept { return open_event_sequence != kNoOpenEvent; }
+  // The states include a part of the event that starts at first_sequence, unless that is 0.
+  void open_event(std::uint64_t first_sequence) noexcept {
+    if (first_sequence != 0 && first_sequence < open_event_sequence) open_event_sequence = first_sequence;
   }
   // Precedes every use of the instruments' states, and every change of feed_gap or user_values.
   void apply_delivered_updates() noexcept {
     advance_position();
-    if (applied_count != delivered_count) advance_states();
+    if (applied_count != visible_count) advance_states();
   }
-  // Whether the instrument lacks one of kRequiredFields after `pending`, which is current_update.
+  // Whether the instrument lacks one of kRequiredFields after the event of `pending`, which is current_update. So it
+  // does if that event defines it only later: until then its id may be another symbol's.
   [[nodiscard]] bool is_invalid_after(const PendingUpdate& pending) noexcept {
     const std::uint32_t handle = pending.instrument.index;
-    if (changes_required_fields(pending.update.kind)) [[unlikely]] {
+    if (changes_required_fields(pending.update.kind) || !pending.is_event_end()) [[unlikely]] {
       apply_delivered_updates();
       invalid_handles.update(handle, instruments[handle].state, feed_gap);
     }
-    return invalid_handles.contains(handle);
+    return invalid_handles.contains(handle) || (!pending.is_event_end() && is_defined_later(handle));
   }
 
  private:
+  [[nodiscard]] bool is_defined_later(std::uint32_t handle) const noexcept {
+    return std::any_of(updates.data() + delivered_count, updates.data() + visible_count,
+                       [&](const PendingUpdate& later) {
+                         return later.update.kind == UpdateKind::kDefinition && later.instrument.index == handle;
+                       });
+  }
   [[gnu::noinline]] void advance_states() noexcept {
     // Local copies stay in registers across the stores.
     SubscribedInstrument* const table = instruments;
     const FeedGapMark gap_mark = feed_gap;
-    const std::span<const PendingUpdate> delivered(updates.data() + applied_count, updates.data() + delivered_count);
-    applied_count = delivered_count;
+    const std::span<const PendingUpdate> delivered(updates.data() + applied_count, updates.data() + visible_count);
+    applied_count = visible_count;
     for (const PendingUpdate& pending : delivered) {
       apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
     }
@@ -152,6 +199,10 @@ struct PollBatch {
 template <typename Handler>
 concept HandlesUpdates = requires(Handler& handler, const Update& update, const Delivery& delivery) {
   handler.on_update(update, delivery);
+};
+template <typename Handler>
+concept HandlesEventEnds = requires(Handler& handler) {
+  handler.on_event_end();
 };
 template <typename Handler>
 concept HandlesChanges = requires(Handler& handler, const InstrumentState& state, const Change& change) {
@@ -180,15 +231,16 @@ template <typename Handler>
 consteval bool is_valid_handler() {
   using Type = std::remove_cvref_t<Handler>;
   constexpr bool kNamesUpdate = requires { &Type::on_update; };
+  constexpr bool kNamesEventEnd = requires { &Type::on_event_end; };
   constexpr bool kNamesChange = requires { &Type::on_change; };
   constexpr bool kNamesGap = requires { &Type::on_gap; };
   constexpr bool kNamesSnapshot = requires { &Type::on_snapshot; };
   constexpr bool kNamesStatus = requires { &Type::on_status; };
   constexpr bool kHasCallback = HandlesUpdates<Handler> || HandlesChanges<Handler> || HandlesGaps<Handler> ||
-                                HandlesSnapshots<Handler> || HandlesStatus<Handler>;
+                                HandlesSnapshots<Handler> || HandlesStatus<Handler> || HandlesEventEnds<Handler>;
   return kHasCallback && (HandlesUpdates<Handler> || !kNamesUpdate) && (HandlesChanges<Handler> || !kNamesChange) &&
          (HandlesGaps<Handler> || !kNamesGap) && (HandlesSnapshots<Handler> || !kNamesSnapshot) &&
-         (HandlesStatus<Handler> || !kNamesStatus);
+         (HandlesStatus<Handler> || !kNamesStatus) && (HandlesEventEnds<Handler> || !kNamesEventEnd);
 }
 
 }  // namespace furlong::detail

@@ -47,7 +47,8 @@ std::size_t Recorder::poll() {
   read_clock();
   const std::size_t update_count = subscriber_.poll(*this);
   adopt_deadline(subscriber_.get_fresh_until_ns());
-  if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(true, poll_time_ns_);
+  // A recording cannot name the instruments of an open event, so it is stale as a whole until the event ends.
+  if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(!is_inside_event_, poll_time_ns_);
   totals_.update_count += update_count;
   if (poll_time_ns_ >= next_flush_ns_) {
     // The queue's limit counts blocks, so while the writing thread is behind it gets only full ones.
@@ -117,13 +118,19 @@ inline void Recorder::record_position(const ReaderPosition& position) {
 }
 
 void Recorder::on_update(const Update& update, const Delivery& delivery) {
+  // The whole event originated before this reading, so its entries get one time.
+  if (!std::exchange(is_inside_event_, true) && !delivery.is_event_end) read_clock();
   adopt_deadline(subscriber_.get_fresh_until_ns());  // `delivery` has no deadline for an invalid instrument.
   record_position({delivery.epoch, delivery.sequence - 1});
   ++position_.sequence;
   append_entry(poll_time_ns_, update);
-  block_.updates.back().instrument_id = get_recorded_id(delivery.instrument);
+  Update& entry = block_.updates.back();
+  entry.instrument_id = get_recorded_id(delivery.instrument);
+  // A file has neither the feed's messages nor the unsubscribed updates, so the flag alone marks an event's end.
+  if (delivery.is_event_end == detail::continues_event({.kind = entry.kind, .flags = entry.flags}))
+    entry.flags = delivery.is_event_end ? entry.flags | kEndOfEventFlag : entry.flags & ~kEndOfEventFlag;
   if (resumed_) [[unlikely]]
-    resumed_->table.apply_entry(block_.updates.back());
+    resumed_->table.apply_entry(entry);
 }
 
 std::uint32_t Recorder::choose_id(InstrumentHandle instrument) {
@@ -155,13 +162,18 @@ bool Recorder::record_symbol_change(const Snapshot& snapshot) {
   const InstrumentState state = subscriber_.get_last_state(instrument);
   Update definition = make_definition(0, 0, state.symbol);
   definition.flags |= get_unknown_field_flags(static_cast<std::uint8_t>(~state.valid_fields));
-  on_update(definition, {snapshot.epoch, snapshot.sequence, instrument});
+  on_update(definition, {.epoch = snapshot.epoch,
+                         .sequence = snapshot.sequence,
+                         .instrument = instrument,
+                         .is_event_end = !snapshot.is_inside_event});
+  is_inside_event_ = snapshot.is_inside_event;
   return true;
 }
 
 void Recorder::on_gap(const Gap& gap) {
   if (gap.is_part_of_snapshot()) return;
   ++totals_.gap_count;
+  is_inside_event_ = false;
   record_position({gap.epoch, gap.first_sequence - 1});
   if (gap.cause != GapCause::kFeedGap) {
     gap_cause_ = gap.cause;
@@ -178,6 +190,8 @@ void Recorder::on_gap(const Gap& gap) {
 
 void Recorder::on_snapshot(const Snapshot& snapshot) {
   read_clock();
+  is_inside_event_ = snapshot.is_inside_event;
+  if (is_inside_event_) record_freshness(false, poll_time_ns_);
   if (std::exchange(is_gap_one_definition_, false) && record_symbol_change(snapshot)) {
     gap_cause_.reset();
     return;

@@ -43,6 +43,7 @@ class Recorder {
   [[nodiscard]] bool is_live() const noexcept { return is_live_; }
 
   void on_update(const Update& update, const Delivery& delivery);
+  void on_event_end() noexcept { is_inside_event_ = false; }
   void on_gap(const Gap& gap);
   void on_snapshot(const Snapshot& snapshot);
   void on_status(Status status);
@@ -86,6 +87,7 @@ class Recorder {
   std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
   bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.
   bool is_live_ = false;
+  bool is_inside_event_ = false;  // The recorded state has a part of a feed event.
   bool is_gap_one_definition_ = false;
   // By handle, and in a first run equal to it until a symbol changes. Unlike the stream's ids, they are stable across
   // epochs.

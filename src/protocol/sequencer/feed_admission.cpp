@@ -37,6 +37,11 @@ std::span<const Update> skip_to_last_gap(std::span<const Update> updates) noexce
   return gap == reversed.end() ? updates : std::span(std::prev(gap.base()), updates.end());
 }
 
+// Other kinds show nothing: a feed without event flags may still build its definitions with the make_ functions.
+bool marks_event_end(const Update& update) noexcept {
+  return (update.flags & kEndOfEventFlag) != 0 && (update.kind <= UpdateKind::kTrade || is_user_kind(update.kind));
+}
+
 // Feed times never decrease with the sequence. The messages from first_sequence up to `own` have its feed time.
 inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, const FeedMark& own,
                         std::int64_t tolerance_ns) noexcept {
@@ -138,6 +143,8 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
   const UpdateRun run{sequence, Numbering::kOneEach, call.updates.subspan(sequence - call.first_sequence)};
+  has_event_flags_ =
+      has_event_flags_ || std::ranges::any_of(call.updates, marks_event_end) || is_stream_between_messages_of_event();
   if (are_publishable(run.updates, config_)) [[likely]] {
     publish_run(run, message_count == 1);
   } else {
@@ -153,9 +160,31 @@ inline void FeedAdmission::publish_run(const UpdateRun& run, bool is_one_message
     sink_.apply_updates({sequence, numbering, std::array{make_invalidation(0, 0, 0)}}, times_.origin_ns);
   } else if (is_one_message && updates.size() > 1) {
     sink_.apply_updates({sequence, Numbering::kPartial, updates.first(updates.size() - 1)}, times_.origin_ns);
-    sink_.apply_updates({sequence, numbering, updates.last(1)}, times_.origin_ns);
+    publish_message_ends({sequence, numbering, updates.last(1)});
   } else {
-    sink_.apply_updates(run, times_.origin_ns);
+    publish_message_ends(run);
+  }
+}
+
+// Only a feed with event flags can leave it there, so a publisher that starts inside an event does not end it early.
+bool FeedAdmission::is_stream_between_messages_of_event() const noexcept {
+  return is_stream_in(position_.session_id) && stream_.open_event_sequence != 0 &&
+         stream_.get_feed_position().partial_update_count == 0;
+}
+
+// In a feed that does not mark the ends of its events, each message is one. Otherwise its first event would never end.
+inline void FeedAdmission::publish_message_ends(UpdateRun run) noexcept {
+  if (has_event_flags_ || run.numbering == Numbering::kPartial) [[likely]]
+    return sink_.apply_updates(run, times_.origin_ns);
+  while (!run.updates.empty()) {
+    const auto copies = std::span(flagged_copies_).first(std::min(run.updates.size(), flagged_copies_.size()));
+    std::ranges::transform(run.updates.first(copies.size()), copies.begin(), [](Update update) {
+      if (detail::continues_event(update)) update.flags |= kEndOfEventFlag;
+      return update;
+    });
+    sink_.apply_updates({run.first_sequence, run.numbering, copies}, times_.origin_ns);
+    run.first_sequence += copies.size();
+    run.updates = run.updates.subspan(copies.size());
   }
 }
 
@@ -242,6 +271,7 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   has_snapshot_start_ = has_snapshot_start_ || newest_.next_sequence == 0;
+  has_event_flags_ = has_event_flags_ || std::ranges::any_of(snapshot.updates, marks_event_end);
   sink_.load_snapshot(skip_to_last_gap(snapshot.updates), now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return check_updates(snapshot.updates, config_);
@@ -350,7 +380,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
   position_ = position;
   held_jump_.clear();
-  has_snapshot_start_ = has_conflict_ = false;
+  has_snapshot_start_ = has_conflict_ = has_event_flags_ = false;
   oldest_ = newest_ = {};
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
   times_ = {};

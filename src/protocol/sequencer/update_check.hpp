@@ -31,6 +31,8 @@ inline PublishResult check_updates(std::span<const Update> updates, const Cluste
                       ? update
                       : make_replacement(update, config.max_instruments);
   result.reserved = 0;
+  // A replacement ends a feed event only if the original does.
+  if (detail::continues_event({.kind = update.kind, .flags = update.flags})) result.flags &= ~kEndOfEventFlag;
   return result;
 }
 

@@ -1,0 +1,111 @@
+#include "feed/files/event_ends.hpp"
+
+#include <algorithm>
+#include <exception>
+#include <stdexcept>
+#include <utility>
+
+#include "furlong/detail/feed_event.hpp"
+
+namespace furlong {
+namespace {
+
+bool is_open(const Update& entry) noexcept { return !is_marker(entry.kind) && detail::continues_event(entry); }
+
+bool interrupts_event(const Update& entry) noexcept {
+  return entry.kind == UpdateKind::kFeedGap || entry.kind == kSnapshotBeginMarker || entry.kind == kStaleMarker;
+}
+
+class EventEndTrace final : public Trace {
+ public:
+  explicit EventEndTrace(std::unique_ptr<Trace> trace) : trace_(std::move(trace)) {}
+
+  std::size_t read(const TraceBuffer& buffer) override {
+    if (held_.updates.empty()) {
+      if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
+      const TraceBuffer entries = buffer.get_part(0, trace_->read(buffer));
+      const std::size_t count = end_events(entries);
+      for (std::size_t index = count; index < entries.size(); ++index)
+        held_.append(entries.times_ns[index], entries.updates[index]);
+      if (count != 0 || entries.size() == 0) return count;
+    }
+    return read_held(buffer);
+  }
+  std::int64_t get_start_time_ns() override { return trace_->get_start_time_ns(); }
+  void skip_toward(std::int64_t time_ns) override { trace_->skip_toward(time_ns); }
+
+ private:
+  // Sets the flags that `entries` imply. Returns the index at which its last event begins if that may go on, or else
+  // its size.
+  static std::size_t end_events(const TraceBuffer& entries) noexcept {
+    for (std::size_t index = 0, first_index = 0; index < entries.size(); ++index) {
+      Update& update = entries.updates[index];
+      if (!is_open(update)) [[likely]] {
+        if (!is_marker(update.kind) || first_index == index) first_index = index + 1;
+        continue;
+      }
+      const auto later = entries.updates.subspan(index + 1);
+      const auto next = std::ranges::find_if(
+          later, [](const Update& entry) { return !is_marker(entry.kind) || interrupts_event(entry); });
+      if (next == later.end()) return first_index;
+      const bool is_cut = interrupts_event(*next);
+      const bool has_same_time = entries.times_ns[index + 1 + (next - later.begin())] == entries.times_ns[index] ||
+                                 (next->source_time_ns == update.source_time_ns && update.source_time_ns != 0);
+      if (!is_cut && !has_same_time) update.flags |= kEndOfEventFlag;
+      if (is_cut || !has_same_time) first_index = index + 1;
+    }
+    return entries.size();
+  }
+
+  // Reads ahead until the first held event has ended or fills `buffer`.
+  std::size_t read_held(const TraceBuffer& buffer) {
+    std::size_t count = 0;
+    while (true) {
+      count = end_events(held_.get_buffer().get_part(0, std::min(held_.updates.size(), buffer.size())));
+      if (count != 0) break;
+      if (held_.updates.size() > buffer.size()) {
+        end_events(held_.get_buffer());
+        count = buffer.size();
+        break;
+      }
+      if (!read_ahead(buffer.size())) {
+        count = held_.updates.size();
+        const auto last = std::ranges::find_if(held_.updates.rbegin(), held_.updates.rend(), is_open);
+        if (!error_) last->flags |= kEndOfEventFlag;
+        break;
+      }
+    }
+    std::size_t read_index = 0;
+    held_.copy_entries(read_index, buffer.get_part(0, count));
+    held_.times_ns.erase(held_.times_ns.begin(), held_.times_ns.begin() + static_cast<std::ptrdiff_t>(count));
+    held_.updates.erase(held_.updates.begin(), held_.updates.begin() + static_cast<std::ptrdiff_t>(count));
+    return count;
+  }
+
+  // False at the end of the trace. An error waits until the entries before it have been read.
+  bool read_ahead(std::size_t buffer_size) {
+    const std::size_t size = held_.updates.size();
+    const std::size_t max_count = std::max(buffer_size - size, TraceBuffer::kMinSize);
+    held_.resize(size + max_count);
+    std::size_t count = 0;
+    try {
+      if (!error_) count = trace_->read(held_.get_buffer().get_part(size, max_count));
+    } catch (const std::runtime_error&) {
+      error_ = std::current_exception();
+    }
+    held_.resize(size + count);
+    return count != 0;
+  }
+
+  std::unique_ptr<Trace> trace_;
+  TraceBlock held_;  // Entries that were read from trace_, and not yet from this one.
+  std::exception_ptr error_;
+};
+
+}  // namespace
+
+std::unique_ptr<Trace> complete_event_ends(std::unique_ptr<Trace> trace) {
+  return std::make_unique<EventEndTrace>(std::move(trace));
+}
+
+}  // namespace furlong
