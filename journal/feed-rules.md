@@ -72,9 +72,12 @@ It now looks every 50 µs, and a thread of the publisher sends 100 a second, and
 
 **Rule.** A state is (generation, feed position), and the higher generation wins. `furlong reset-feed` numbers a generation like an epoch: above every counter that the
 publisher knows, and at least the wall clock in milliseconds. Nothing compares it with a clock.
-- A publisher that hears of a higher generation adopts it. It forgets its state if it has a conflict, or if its segment has had an epoch from before that generation.
+- A publisher that hears of a higher generation adopts it. It forgets its state if it has a conflict, or if the first epoch that it has known is from before that generation.
   Otherwise it started after the reset, on a host without a segment, and keeps its state; if active, it continues its stream in the new generation without a gap.
   Both choices are safe. The wrong one costs a feed gap, or another reset.
+- After it has forgotten a state without a conflict, it refuses that session's repeats: messages before the old position, with no later feed time. The simulation showed that
+  a generation numbered by a wrong wall clock can be heard long after its reset, and a slow line's copies then took prices back.
+- A replay that is playing keeps its table in a reset, since it could not get it again.
 - A reader whose segment was replaced accepts a lower generation, but no earlier position. Only a generation that it has not yet followed lets its position go back.
 
 | Option | Result |
@@ -83,6 +86,11 @@ publisher knows, and at least the wall clock in milliseconds. Nothing compares i
 | Count from 0 | After the loss of every segment, a surviving reader needs as many resets as it has seen |
 | Always forget on adoption | A host that returns with an old segment costs the whole cluster a feed gap, for good without a refresh cycle |
 | Forget only if the next call contradicts the state | A standby would bring back the state that the operator meant to discard |
+
+## The feed position stays implicit
+
+The position is the ring's sequence plus an offset. The design review offered explicit position records, or one feed sequence for each partition. The second was chosen:
+a partition has its own feed lines, as an exchange's channel does, so it needs no placeholder for another partition's messages and no record in the ring. The envelope has the partition.
 
 ## A stalled publisher is no silent feed
 

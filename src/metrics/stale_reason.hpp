@@ -49,7 +49,7 @@ inline constexpr std::size_t kStaleReasonCount = static_cast<std::size_t>(StaleR
           "the stream does not reach this host",
           "the publisher has stopped or is paused, and no standby has taken over",
           "the publisher runs, but its feed is silent",
-          "the feed is late, or its clock went back and needs `furlong reset-feed --clock`",
+          "the feed is late, or the publisher has no bound on its source's clock",
           "the feed contradicted itself, or is behind what this host has had; if it is right, run `furlong reset-feed`",
           "an operator has just reset the feed",
       });
