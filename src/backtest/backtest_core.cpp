@@ -101,8 +101,8 @@ void BacktestCore::publish_next_entries(std::int64_t deadline_ns) {
     host_->publish_feed_gap(get_missing_count(entry), now_ns_);
   } else if (entry.kind == kStaleMarker) {
     host_->set_live(false, now_ns_);
-  } else if (!host_->is_inside_event()) {
-    host_->publish_heartbeat(now_ns_);
+  } else {
+    host_->skip_to_position(get_marker_position(entry), now_ns_);
   }
   input_.advance();
 }

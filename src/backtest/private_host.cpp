@@ -13,6 +13,8 @@
 namespace furlong {
 namespace {
 
+constexpr std::uint64_t kMaxSequence = kMaxFeedSequence / 2;
+
 class PrivateSegmentProvider final : public SegmentProvider {
  public:
   explicit PrivateSegmentProvider(std::span<std::byte> bytes) : view_(std::in_place, bytes) {}
@@ -55,17 +57,22 @@ ClockBound PrivateHost::get_clock_bound() const noexcept {
           .valid_until_ns = std::numeric_limits<std::int64_t>::max()};
 }
 
-// The recorded position, unless a subscriber would refuse that as a step back.
+// The recorded position. A feed file has none, and gets the next epoch or sequence. So does a recording that steps back
+// within its epoch, which a subscriber would refuse.
 StreamPosition PrivateHost::choose_position(const MarketTable& table, bool is_after_gap) {
   const StreamState& current = writer_.get_state();
   const ReaderPosition recorded = table.get_position();
-  StreamPosition position{.epoch = std::max(recorded.epoch, Epoch{current.epoch.counter + 1, 0}),
-                          .next_sequence = std::min(recorded.sequence, kMaxFeedSequence / 2) + 1,
+  const bool is_recorded = recorded.epoch != Epoch{};
+  StreamPosition position{.epoch = is_recorded ? recorded.epoch : Epoch{current.epoch.counter + 1, 0},
+                          .next_sequence = std::min(recorded.sequence, kMaxSequence) + 1,
                           .instrument_count = table.get_instrument_count()};
   if (std::exchange(recorded_epoch_, recorded.epoch) == recorded.epoch && writer_.has_table()) {
     position.epoch = current.epoch;
-    position.next_sequence = std::max(position.next_sequence, current.next_sequence + (is_after_gap ? 1 : 0));
+    position.next_sequence =
+        std::max(position.next_sequence, current.next_sequence + (is_after_gap && !is_recorded ? 1 : 0));
     if (table.has_feed_gap()) position.feed_gap = current.feed_gap;
+  } else if (position.epoch == current.epoch) {  // It equals the one that a feed file was given.
+    position.epoch = {current.epoch.counter + 1, 0};
   }
   if (table.has_feed_gap() && position.feed_gap.sequence == 0) position.feed_gap = {position.next_sequence - 1};
   position.set_feed_position(table.get_feed_position());
@@ -103,6 +110,17 @@ void PrivateHost::publish_updates(std::span<const Update> updates, std::span<con
   writer_.append_updates(updates.size(), [=](std::uint64_t index) {
     return TimedUpdateView{updates[index], times_ns[index]};
   });
+  writer_.commit();
+}
+
+void PrivateHost::skip_to_position(const ReaderPosition& position, std::int64_t now_ns) noexcept {
+  const StreamState& current = writer_.get_state();
+  const std::uint64_t next_sequence = std::min(position.sequence, kMaxSequence) + 1;
+  if (next_sequence > current.next_sequence) writer_.skip_sequences(next_sequence - current.next_sequence);
+  if (std::exchange(recorded_epoch_, position.epoch) != position.epoch && position.epoch > current.epoch)
+    writer_.continue_in_epoch(position.epoch, {{current.epoch, current.next_sequence}}, get_clock_bound(), now_ns);
+  if (!is_inside_event()) return publish_heartbeat(now_ns);
+  writer_.set_clock_bound(get_clock_bound());  // Unlike a heartbeat, this control record does not interrupt an event.
   writer_.commit();
 }
 

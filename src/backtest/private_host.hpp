@@ -20,10 +20,12 @@ class PrivateHost {
 
   [[nodiscard]] std::unique_ptr<SegmentProvider> make_provider() const;
 
-  // This comes first. With is_after_gap, the subscriber gets a gap even if the table's position does not imply one.
+  // This comes first. With is_after_gap, the subscriber gets a gap even if the table has no position.
   void install_table(const MarketTable& table, bool is_after_gap, std::int64_t now_ns);
   // No update is a marker or a feed gap.
   void publish_updates(std::span<const Update> updates, std::span<const std::int64_t> times_ns) noexcept;
+  // The next update follows `position`, without a gap.
+  void skip_to_position(const ReaderPosition& position, std::int64_t now_ns) noexcept;
   void publish_feed_gap(std::uint64_t missing_count, std::int64_t now_ns) noexcept;
   void publish_heartbeat(std::int64_t now_ns) noexcept;
   // May also precede install_table.
@@ -44,7 +46,7 @@ class PrivateHost {
 
   SegmentGeometry geometry_;
   std::shared_ptr<std::byte> memory_;
-  Epoch recorded_epoch_;  // Of the last table.
+  Epoch recorded_epoch_;  // Of the last table or position.
   bool is_live_ = true;
   SegmentWriter writer_;
 };

@@ -241,12 +241,13 @@ void Recorder::record_freshness(bool is_live, std::int64_t time_ns) {
   if (std::exchange(is_live_, is_live) == is_live) return;
   append_entry(time_ns, make_freshness_marker(is_live, is_live ? get_stale_cause() : ""));
   is_stale_reported_ = false;
+  was_live_ |= is_live;
 }
 
 // The subscriber reports no status if its deadline passed between two polls and the second one renewed it.
 std::string_view Recorder::get_stale_cause() const noexcept {
   if (is_stale_reported_) return subscriber_.get_stale_cause();
-  return totals_.snapshot_count > 1 || totals_.update_count != 0 ? get_name(StaleReason::kNotPolling) : "";
+  return was_live_ ? get_name(StaleReason::kNotPolling) : "";
 }
 
 std::int64_t Recorder::get_fresh_until_ns() const noexcept {

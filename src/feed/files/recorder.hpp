@@ -87,6 +87,7 @@ class Recorder {
   std::optional<GapCause> gap_cause_;  // From a gap until its snapshot.
   bool is_stale_reported_ = false;     // By the subscriber, since the last freshness marker.
   bool is_live_ = false;
+  bool was_live_ = false;         // At any time of this run.
   bool is_inside_event_ = false;  // The recorded state has a part of a feed event.
   bool is_gap_one_definition_ = false;
   // By handle, and in a first run equal to it until a symbol changes. Unlike the stream's ids, they are stable across
