@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(fmt REQUIRED)
 find_package(Threads REQUIRED)
 
 add_executable(raw_socket_bench raw_socket_bench.cpp)
@@ -8,3 +9,6 @@ target_link_libraries(raw_socket_bench PRIVATE furlong::transport furlong_scenar
 
 add_executable(stage_bench stage_bench.cpp)
 target_link_libraries(stage_bench PRIVATE furlong::feed furlong::protocol CLI11::CLI11)
+
+add_executable(rotation_bench rotation_bench.cpp)
+target_link_libraries(rotation_bench PRIVATE furlong::protocol fmt::fmt CLI11::CLI11)

@@ -21,24 +21,28 @@ void read_roles(ConfigTable& table, TransportKind transport, HostConfig& host) {
       host.is_recovery = true;
     } else if (role == "recovery") {
       host.is_recovery = true;
-    } else if (role == "relay") {
-      host.is_relay = true;
-    } else {
+    } else if (role != "relay") {
       table.reject_value("roles", R"(expected any of "publisher", "recovery", "relay"; a plain receiver has no role)");
     }
   }
-  if (host.is_relay && host.is_publisher) table.reject_value("roles", "a publisher host cannot be a relay");
-  if (host.is_relay && transport != TransportKind::kUnicast) {
+  table.read_boolean("forwarding", host.is_forwarding_allowed);
+  // The role only states that the host forwards, which is the default.
+  if (std::ranges::count(roles, "relay") == 0) return;
+  if (host.is_publisher) table.reject_value("roles", "a publisher host cannot be a relay");
+  if (!host.is_forwarding_allowed) table.reject_value("forwarding", R"(contradicts the role "relay")");
+  if (transport != TransportKind::kUnicast) {
     table.reject_value("roles", R"(a relay requires network.transport = "unicast")");
   }
 }
 
-void read_cpus(ConfigTable& table, HostConfig& host) {
+void read_cpus(ConfigTable& table, TransportKind transport, HostConfig& host) {
   constexpr IntegerRange kCpuRange{0, CPU_SETSIZE - 1};
   table.read_integer("writer_cpu", host.writer_cpu, kCpuRange);
   table.read_integer("sender_cpu", host.sender_cpu, kCpuRange);
   table.read_integer("recovery_cpu", host.recovery_cpu, kCpuRange);
-  if (host.sender_cpu >= 0 && !host.is_publisher) table.reject_value("sender_cpu", R"(requires the role "publisher")");
+  if (host.sender_cpu >= 0 && !host.is_publisher && transport != TransportKind::kUnicast) {
+    table.reject_value("sender_cpu", R"(requires the role "publisher", or network.transport = "unicast")");
+  }
   if (host.recovery_cpu >= 0 && !host.is_recovery) {
     table.reject_value("recovery_cpu", R"(requires the role "publisher" or "recovery")");
   }
@@ -63,7 +67,7 @@ HostConfig read_host(ConfigTable& table, const ClusterConfig& cluster) {
   if (host.is_recovery) host.ring_slots = kRecoveryRingSlots;
   table.read_power_of_two("ring_slots", host.ring_slots, {1 << 12, 1 << 28});
   table.read_choice("idle", host.idle_strategy, {{"spin", IdleStrategy::kSpin}, {"sleep", IdleStrategy::kSleep}});
-  read_cpus(table, host);
+  read_cpus(table, cluster.transport, host);
   table.reject_unknown_keys();
   table.require_key("name", "each host needs a name");
   return host;

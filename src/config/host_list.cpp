@@ -15,14 +15,13 @@ bool has_host(const ClusterConfig& cluster, std::uint32_t address) {
                              [&](const HostConfig& host) { return host.address == address && !host.is_removed; });
 }
 
-// The hosts with roles that a reload cannot change: those that `other` has too, and the relays.
+// The hosts with roles that a reload cannot change: those that `other` has too.
 std::string describe_fixed_hosts(const ClusterConfig& cluster, const ClusterConfig& other) {
   std::vector<std::string> descriptions;
   for (const HostConfig& host : cluster.hosts) {
-    if (!host.is_relay && !(host.is_recovery && has_host(other, host.address))) continue;
-    descriptions.push_back(fmt::format("{} {}{}{}{}", host.name, format_address(host.address),
-                                       host.is_publisher ? " publisher" : "", host.is_recovery ? " recovery" : "",
-                                       host.is_relay ? " relay" : ""));
+    if (!host.is_recovery || !has_host(other, host.address)) continue;
+    descriptions.push_back(fmt::format("{} {}{} recovery", host.name, format_address(host.address),
+                                       host.is_publisher ? " publisher" : ""));
   }
   std::ranges::sort(descriptions);
   return fmt::format("[{}]", fmt::join(descriptions, ", "));
@@ -61,9 +60,12 @@ std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const Clu
     host.is_publisher = host.is_recovery = false;
   }
   for (const HostConfig& host : reloaded.hosts) {
-    if (has_host(running, host.address)) continue;
     const auto entry = std::ranges::find(hosts, host.address, &HostConfig::address);
-    (entry != hosts.end() ? *entry : hosts.emplace_back()) = host;
+    if (has_host(running, host.address)) {
+      entry->is_forwarding_allowed = host.is_forwarding_allowed;
+    } else {
+      (entry != hosts.end() ? *entry : hosts.emplace_back()) = host;
+    }
   }
   if (hosts.size() > ClusterConfig::kMaxHostCount) {
     throw ConfigError(fmt::format("with the removed ones, host_count={} exceeds {}, which needs a restart",

@@ -14,8 +14,8 @@ inline constexpr const char* kFixedPublishersVariable = "FURLONG_FIXED_PUBLISHER
 void require_same_publishers(const ClusterConfig& running, const ClusterConfig& reloaded);
 
 // The host list of a daemon that runs with `running` and has read `reloaded`. Every host keeps its index: a new
-// host is appended, and a missing one gets is_removed and loses its roles. Throws ConfigError if the stream, the relays
-// or a remaining host's roles differ.
+// host is appended, and a missing one gets is_removed and loses its roles. Only is_forwarding_allowed changes in the
+// others. Throws ConfigError if the stream or a remaining host's roles differ.
 [[nodiscard]] std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const ClusterConfig& reloaded);
 
 }  // namespace furlong

@@ -44,7 +44,7 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kSnapshotRequestsSent, "snapshot_requests_sent", "Snapshot requests sent", kTotal, kWriters},
     {kSnapshotsInstalled, "snapshots_installed", "Network snapshots installed", kTotal, kWriters},
     {kServerFailovers, "server_failovers", "Changes to another recovery server", kTotal, kWriters},
-    {kRelayFailovers, "relay_failovers", "Changes to another relay", kTotal, kReceiver},
+    {kRelayFailovers, "relay_failovers", "Times that a host left the rotation of forwarding hosts", kTotal, kPublisher},
     {kRelayBytesSent, "relay_bytes_sent", "Live bytes forwarded", kTotal, kReceiver},
     {kEpochChanges, "epoch_changes", "Higher epochs followed", kTotal, kWriters},
     {kClockBoundResets, "clock_bound_resets", "Clock bounds discarded because data contradicted them", kTotal,
@@ -119,6 +119,13 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
      kTotal, kDaemons},
     {kDatagramsWithUnknownFlags, "datagrams_with_unknown_flags", "Datagrams accepted with a flag of a later release",
      kTotal, kDaemons},
+    {kLiveBytesEncoded, "live_bytes_encoded", "Bytes of one copy of the live stream", kTotal, kPublisher},
+    {kForwardingHosts, "forwarding_hosts", "Hosts in this publisher's rotation, or 0 if it sends to each host", kGauge,
+     kPublisher},
+    {kFailedRelayAddress, "failed_relay_address", "IPv4 address of the last host that left the rotation", kGauge,
+     kPublisher},
+    {kRelayDatagramsDropped, "relay_datagrams_dropped", "Datagrams that the forwarding thread dropped as invalid",
+     kTotal, kReceiver},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

@@ -116,6 +116,11 @@ enum class Counter : std::uint8_t {
   kDatagramsReplayed,
   kDatagramsUnsupported,
   kDatagramsWithUnknownFlags,
+  kLiveBytesEncoded,
+  // The rotation of forwarding hosts
+  kForwardingHosts,
+  kFailedRelayAddress,
+  kRelayDatagramsDropped,
 };
 
 struct CounterDescription {

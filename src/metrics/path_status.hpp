@@ -15,11 +15,10 @@ namespace furlong {
 // With the meaning of PathCounters::id. Append only.
 enum class PathKind : std::uint8_t {
   kNone,
-  kFeedLine,        // 0 for line A, 1 for line B.
-  kReceivedGroup,   // The index in ClusterConfig::get_live_groups().
-  kSentGroup,       // The same.
-  kRelay,           // The host's address.
-  kRecoveryServer,  // The same.
+  kFeedLine,            // 0 for line A, 1 for line B.
+  kReceivedGroup,       // The index in ClusterConfig::get_live_groups().
+  kSentGroup,           // The same.
+  kRecoveryServer = 5,  // The host's address.
 };
 
 // Append only.
@@ -31,7 +30,7 @@ enum class PathState : std::uint8_t {
 };
 
 [[nodiscard]] inline std::string_view get_name(PathKind kind) noexcept {
-  return select_name(kind, {"none", "feed_line", "received_group", "sent_group", "relay", "recovery_server"});
+  return select_name(kind, {"none", "feed_line", "received_group", "sent_group", "unused", "recovery_server"});
 }
 [[nodiscard]] inline std::string_view get_name(PathState state) noexcept {
   return select_name(state, {"up", "no_interface", "silent", "slow"});

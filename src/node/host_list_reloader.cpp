@@ -32,8 +32,9 @@ void HostListReloader::reload_if_requested() {
 void HostListReloader::reload_file() {
   const ClusterConfig reloaded = load_config(config_.path).cluster;
   ClusterConfig running = config_;
-  // Two plain hosts exchange nothing, so one need not have reloaded the other's removal before it returns with roles.
-  const auto is_plain = [](const HostConfig& host) { return !host.is_recovery && !host.is_relay; };
+  // A plain host needs only another's address, so it need not have reloaded the other's removal before it returns with
+  // roles.
+  const auto is_plain = [](const HostConfig& host) { return !host.is_recovery; };
   for (HostConfig& host : running.hosts)
     host.is_removed |= is_plain(host_) && is_plain(host) && host.address != host_.address;
   std::vector<HostConfig> hosts = merge_host_lists(running, reloaded);
@@ -47,7 +48,7 @@ void HostListReloader::reload_file() {
     if (keys) keys->reload_keys();
   }
   const auto get_roles = [](const HostConfig& host) {
-    return std::tuple(host.is_removed, host.is_publisher, host.is_recovery);
+    return std::tuple(host.is_removed, host.is_publisher, host.is_recovery, host.is_forwarding_allowed);
   };
   if (!std::ranges::equal(hosts, config_.hosts, {}, get_roles, get_roles)) {
     const std::scoped_lock lock(mutex_);

@@ -51,9 +51,7 @@ std::vector<std::uint32_t> get_group_sources(const ClusterConfig& config, std::u
   return addresses;
 }
 
-bool sends_bulk_data(const HostConfig& host, Port port) {
-  return port == Port::kSender || port == Port::kRecovery || (port == Port::kWriter && host.is_relay);
-}
+bool sends_bulk_data(Port port) { return port == Port::kSender || port == Port::kRecovery || port == Port::kRelay; }
 
 void check_routes(const ClusterConfig& config, const HostConfig& host, Port port) {
   std::vector<Route> routes;
@@ -90,8 +88,9 @@ SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig&
       .multicast_ttl = config.multicast_ttl,
       // No process needs its own host's multicast: it comes from the segment that the process already has.
       .is_own_source_blocked = true,
-      .receive_buffer_bytes = port == Port::kSender ? 0 : config.socket_buffer_bytes,
-      .send_buffer_bytes = sends_bulk_data(host, port) ? config.socket_buffer_bytes : 0,
+      .receive_buffer_bytes =
+          port == Port::kSender && config.transport == TransportKind::kMulticast ? 0 : config.socket_buffer_bytes,
+      .send_buffer_bytes = !is_group && sends_bulk_data(port) ? config.socket_buffer_bytes : 0,
   };
   if (is_group) options.source_addresses = get_group_sources(config, local_address);
   if (host.mirror_address != 0) {
@@ -133,7 +132,7 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
   } else {
     sockets.push_back(open_socket(make_options(host.address, control_port)));
   }
-  if (control_port != Port::kSender) {
+  if (control_port == Port::kWriter || control_port == Port::kRecovery) {
     sockets.push_back(is_multicast ? open_socket(make_options(config.repair_group, Port::kRepair)) : nullptr);
     get_logger()->info("UDP offloads: segmentation={} coalescing={}", get_offloads().has_segmentation,
                        get_offloads().has_coalescing);
@@ -146,7 +145,7 @@ std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, c
     }
     add_server_paths(config, host, counters);
   }
-  if (sends_bulk_data(host, control_port)) check_routes(config, host, control_port);
+  if (sends_bulk_data(control_port)) check_routes(config, host, control_port);
   return std::make_unique<UdpTransport>(std::move(sockets), std::move(routes));
 }
 

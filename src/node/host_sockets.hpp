@@ -11,8 +11,9 @@ namespace furlong {
 [[nodiscard]] SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig& host,
                                                 std::uint32_t local_address, Port port);
 
-// Opens the sockets of the thread that sends from control_port: Port::kWriter, kRecovery or kSender. Adds its paths to
-// `counters`, which outlives it. Throws std::runtime_error, but not while one of the host's interfaces is usable.
+// Opens the sockets of the thread that sends from control_port: Port::kWriter, kRecovery, kSender or kRelay. Adds its
+// paths to `counters`, which outlives it. Throws std::runtime_error, but not while one of the host's interfaces is
+// usable.
 [[nodiscard]] std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                                 Port control_port, Counters& counters);
 

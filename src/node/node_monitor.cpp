@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include <fmt/format.h>
+#include "config/config.hpp"
 #include "furlong/clock.hpp"
 #include "node/host_diagnosis.hpp"
 #include "os/blocked_signals.hpp"
@@ -42,7 +43,8 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kStepDowns, kWarning, kStateIntervalNs, "this publisher became the standby"},
     {kSnapshotsInstalled, kInfo, kStateIntervalNs, "installed a network snapshot"},
     {kServerFailovers, kWarning, kErrorIntervalNs, "a recovery server did not answer"},
-    {kRelayFailovers, kWarning, kErrorIntervalNs, "changed to another relay"},
+    {kRelayFailovers, kWarning, kErrorIntervalNs, "a host left the rotation of forwarding hosts"},
+    {kRelayDatagramsDropped, kWarning, kErrorIntervalNs, "dropped invalid datagrams instead of forwarding them"},
     {kUpdatesMissed, kWarning, kErrorIntervalNs, "live datagrams were lost or reordered"},
     {kClockBoundResets, kWarning, kErrorIntervalNs, "data contradicted the clock bound; check clock_drift_ppm"},
     {kFeedGaps, kWarning, kErrorIntervalNs, "the upstream feed had a gap"},
@@ -240,6 +242,10 @@ void NodeMonitor::log_changes() {
         rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";
     if (rule.counter == kDatagramsOtherWireFormat)
       detail = "; " + describe_wire_format_mismatch(reloader_.get_config(), counters_);
+    if (rule.counter == kRelayFailovers) {
+      const auto address = static_cast<std::uint32_t>(counters_[kFailedRelayAddress].get());
+      detail = " last_host=" + describe_host_address(reloader_.get_config(), address);
+    }
     get_logger()->log(rule.level, "{}: {}={}{}", rule.message, get_counter_name(rule.counter), value, detail);
     state = {value, now_ns + rule.min_interval_ns};
   }

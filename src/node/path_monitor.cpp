@@ -21,7 +21,7 @@ constexpr std::uint64_t kSlowDivisor = 4;
 
 std::string get_path_name(const ClusterConfig& config, const PathCounters& path) {
   const auto id = static_cast<std::uint32_t>(path.id.get());
-  if (get_kind(path) >= PathKind::kRelay) return describe_host_address(config, id);
+  if (get_kind(path) == PathKind::kRecoveryServer) return describe_host_address(config, id);
   if (get_kind(path) == PathKind::kFeedLine) return id == 0 ? "line_a" : "line_b";
   return id == 0 ? "live_group" : "mirror_group";
 }

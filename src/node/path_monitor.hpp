@@ -9,7 +9,7 @@
 
 namespace furlong {
 
-// "line_a", "line_b", "live_group", "mirror_group", or the name of a relay's or server's host.
+// "line_a", "line_b", "live_group", "mirror_group", or the name of a server's host.
 [[nodiscard]] std::string get_path_name(const ClusterConfig& config, const PathCounters& path);
 // "kind=... path=... state=..."
 [[nodiscard]] std::string describe_path(const ClusterConfig& config, const PathCounters& path);

@@ -3,6 +3,7 @@
 #include "node/idle.hpp"
 #include "node/node.hpp"
 #include "node/node_monitor.hpp"
+#include "node/relay_thread.hpp"
 #include "node/writer_host.hpp"
 #include "protocol/receiver/receiver_loop.hpp"
 
@@ -15,8 +16,11 @@ class ReceiverNode final : public Node {
       : host_(config, host, Role::kReceiver),
         receiver_(host_.get_context(), host_.get_writer()),
         loop_(host_.get_loop_context(), receiver_, receiver_),
-        monitor_(host_.get_statistics_file(), host_.get_reloader(), {&host_.get_writer_socket()},
-                 &host_.get_segment_file(), [this] { host_.follow_interfaces(); }),
+        relay_thread_(config.transport == TransportKind::kUnicast
+                          ? std::make_unique<RelayThread>(host_.get_context(), host_.get_reloader())
+                          : nullptr),
+        monitor_(host_.get_statistics_file(), host_.get_reloader(), list_sending_sockets(), &host_.get_segment_file(),
+                 [this] { host_.follow_interfaces(); }),
         idler_(host.idle_strategy, config.idle_sleep_ns) {
     pin_thread(host.writer_cpu, "writer_cpu");
   }
@@ -36,9 +40,15 @@ class ReceiverNode final : public Node {
   Counters& get_counters() noexcept override { return host_.get_context().counters; }
 
  private:
+  [[nodiscard]] std::vector<const UdpSocket*> list_sending_sockets() const {
+    if (!relay_thread_) return {&host_.get_writer_socket()};
+    return {&host_.get_writer_socket(), &relay_thread_->get_socket()};
+  }
+
   WriterHost host_;
   Receiver receiver_;
   ReceiverLoop<Receiver> loop_;
+  std::unique_ptr<RelayThread> relay_thread_;  // Started before writer_cpu is set, which it would inherit.
   NodeMonitor monitor_;
   Idler idler_;
 };

@@ -1,1 +1,5 @@
+find_path(ISAL_INCLUDE_DIRECTORY isa-l/erasure_code.h REQUIRED)
+find_library(ISAL_LIBRARY isal REQUIRED)
 furlong_add_component(protocol furlong::wire)
+target_include_directories(furlong_protocol SYSTEM PRIVATE ${ISAL_INCLUDE_DIRECTORY})
+target_link_libraries(furlong_protocol PRIVATE ${ISAL_LIBRARY})

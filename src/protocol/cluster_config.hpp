@@ -19,11 +19,12 @@ class KeyStore;
 enum class Port : std::uint8_t {
   kLive,      // Live data: the live group, or the host's address with the unicast transport.
   kRepair,    // The repair group.
-  kWriter,    // A receiver's or publisher's requests, replies and unicast repairs. Relays forward from it.
+  kWriter,    // A receiver's or publisher's requests, replies and unicast repairs.
   kRecovery,  // The recovery server.
   kSender,    // A publisher's sender thread.
   // That thread's second socket, for the mirror group. Only group addresses use this port otherwise.
   kMirror = kRepair,
+  kRelay = kRepair,  // With the unicast transport, a receiver's thread that forwards fragments.
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
@@ -40,7 +41,7 @@ struct HostConfig {
   std::uint32_t address = 0;  // Host byte order. It also selects the interface.
   bool is_publisher = false;  // Runs `furlong publisher` or a linked feed handler instead of `furlong receiver`.
   bool is_recovery = false;   // Runs `furlong recovery`. Every publisher host does.
-  bool is_relay = false;      // With the unicast transport, its receiver forwards live data.
+  bool is_forwarding_allowed = true;  // With the unicast transport, unless it is a publisher.
   std::string directory = "/dev/shm";
   std::uint64_t ring_slots = 1U << 20U;  // A power of two.
   IdleStrategy idle_strategy = IdleStrategy::kSpin;

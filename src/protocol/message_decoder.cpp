@@ -39,8 +39,7 @@ bool is_valid_request(const RequestMessage& request) noexcept {
 
 // False for a type, a purpose or a reason that a later release has added.
 bool is_supported(MessageType type, std::span<const std::byte> datagram) noexcept {
-  if (type == MessageType::kProbe)
-    return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kCongestionReport;
+  if (type == MessageType::kProbe) return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kReceipt;
   if (type == MessageType::kStatus) return decode_fixed_part<StatusMessage>(datagram).reason <= StatusReason::kQueued;
   return type >= MessageType::kLive && type <= MessageType::kSnapshotRequest;
 }
@@ -133,8 +132,7 @@ bool MessageDecoder::is_replayed(const WireHeader& header, std::span<const std::
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
   const auto is_from = [&](Port port) { return source == config_.get_endpoint(source.address, port); };
-  const bool is_live_source = (host.is_publisher && (is_from(Port::kSender) || is_from(Port::kMirror))) ||
-                              (host.is_relay && is_from(Port::kWriter));
+  const bool is_live_source = host.is_publisher && (is_from(Port::kSender) || is_from(Port::kMirror));
   const bool is_server = host.is_recovery && is_from(Port::kRecovery);
   switch (type) {
     case MessageType::kLive:

@@ -32,14 +32,10 @@ class MessageDecoder {
   template <typename OnMessage, typename ShouldSkip>
   void visit_messages(const DatagramBatch& batch, const Endpoint& source, OnMessage&& on_message,
                       ShouldSkip&& should_skip) noexcept {
-    std::span<const std::byte> rest = batch.bytes;
-    do {
-      const std::size_t size = batch.datagram_size != 0 ? std::min(batch.datagram_size, rest.size()) : rest.size();
-      if (!should_skip(rest.first(size))) {
-        if (const std::optional<Message> message = decode(rest.first(size), source)) on_message(*message);
-      }
-      rest = rest.subspan(size);
-    } while (!rest.empty());
+    visit_datagrams(batch, [&](std::span<const std::byte> datagram) {
+      if (should_skip(datagram)) return;
+      if (const std::optional<Message> message = decode(datagram, source)) on_message(*message);
+    });
   }
 
  private:

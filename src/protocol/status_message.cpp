@@ -4,8 +4,7 @@
 
 namespace furlong {
 
-StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
-                               std::int64_t /*now_ns*/) noexcept {
+StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest) noexcept {
   StatusMessage status{.highest_epoch = highest.epoch, .highest_generation = highest.generation};
   if (!head) return status;
   status.header.epoch = head->epoch;
@@ -38,7 +37,7 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 }
 
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
-                            const HighestKnown& highest, bool is_own_host_skipped, std::int64_t /*now_ns*/) noexcept {
+                            const HighestKnown& highest, bool is_own_host_skipped) noexcept {
   const StatusMessage status = describe_segment(head, highest);
   for (std::uint32_t index = 0; index < context.config.hosts.size(); ++index) {
     if (context.config.hosts[index].is_publisher && !(is_own_host_skipped && index == context.host_index))

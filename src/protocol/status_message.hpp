@@ -13,8 +13,8 @@ struct HighestKnown {
 };
 
 // `head` is empty if the segment has no table.
-[[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head, const HighestKnown& highest,
-                                             std::int64_t now_ns = 0) noexcept;
+[[nodiscard]] StatusMessage describe_segment(const std::optional<StreamState>& head,
+                                             const HighestKnown& highest) noexcept;
 
 // Describes `head` to the sender of `probe`.
 void answer_probe(const HostContext& context, const Message& probe, const std::optional<StreamState>& head,
@@ -22,7 +22,7 @@ void answer_probe(const HostContext& context, const Message& probe, const std::o
 
 // Describes `head` to the writer of every publisher host, except this host's if is_own_host_skipped.
 void announce_to_publishers(const HostContext& context, const std::optional<StreamState>& head,
-                            const HighestKnown& highest, bool is_own_host_skipped, std::int64_t now_ns = 0) noexcept;
+                            const HighestKnown& highest, bool is_own_host_skipped) noexcept;
 
 [[nodiscard]] inline std::int64_t get_announcement_interval_ns(const ClusterConfig& config) noexcept {
   return std::clamp(config.takeover_timeout_ns / 5, 10 * kMillisecondNs, 20 * kMillisecondNs);

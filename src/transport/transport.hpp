@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -22,6 +23,22 @@ struct DatagramBatch {
   std::span<const std::byte> bytes;
   std::size_t datagram_size = 0;
 };
+
+// The most bytes that one send carries in datagrams of datagram_size.
+[[nodiscard]] constexpr std::size_t get_max_send_size(std::size_t datagram_size) noexcept {
+  return std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend) * datagram_size;
+}
+
+// An empty batch, or one without a datagram_size, is one datagram.
+template <typename OnDatagram>
+void visit_datagrams(const DatagramBatch& batch, OnDatagram&& on_datagram) noexcept {
+  std::span<const std::byte> rest = batch.bytes;
+  do {
+    const std::size_t size = batch.datagram_size != 0 ? std::min(batch.datagram_size, rest.size()) : rest.size();
+    on_datagram(rest.first(size));
+    rest = rest.subspan(size);
+  } while (!rest.empty());
+}
 
 // The only output of the protocol state machines. Their input is on_datagrams(batch, source, now_ns).
 class DatagramSink {

@@ -27,6 +27,7 @@ enum class MessageType : std::uint8_t {
   kStatus,
   kRepairRequest,
   kSnapshotRequest,
+  kFragment,  // Of the rotation (protocol/relay/fragment.hpp).
   // The live feed.
   kFeedRecords = 64,
   kFeedFrame,

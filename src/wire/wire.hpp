@@ -93,11 +93,10 @@ struct TableVersion {
 // kWitness: a standby asks a receiver how far the stream has advanced there.
 enum class ProbePurpose : std::uint8_t {
   kClock,
-  kSubscribe,
-  kUnsubscribe,
   kWitness,
   kLossReport,        // To a sender: this host lost loss_percent of the live updates in the last kLossReportIntervalNs.
   kCongestionReport,  // To a sender: live data that repeats updates keeps waiting in a queue.
+  kReceipt,  // To a sender: its fragment of send_time_ns has arrived through the host whose address is the nonce.
 };
 
 inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
@@ -111,7 +110,6 @@ struct ProbeMessage {
   Route route;
   std::uint64_t nonce = 0;
   std::int64_t send_time_ns = 0;
-  std::uint64_t cookie = 0;           // For a relay.
   std::uint64_t feed_generation = 0;  // Of its segment, while the host cannot enter the epoch.
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
@@ -200,7 +198,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 104);
 static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 536);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 
@@ -212,7 +210,7 @@ struct Message {
   MessageType type{};
   Epoch epoch;
   std::uint32_t host_index = 0;
-  bool is_from_server = false;  // As opposed to a publisher's sender, a relay or a receiver.
+  bool is_from_server = false;  // As opposed to a publisher's sender or a receiver.
   std::span<const std::byte> bytes;
   std::span<const TimedUpdate> updates;  // Of kLive and kRepair. Valid until the decoder's next call.
 

@@ -164,34 +164,6 @@ def test_recovery_server_that_does_not_run_is_reported(cluster):
     wait_for_repair(receiver, "recovery_server", "beta")
 
 
-@pytest.mark.parametrize("fault", ["restart", "new_interface"])
-def test_relay_that_fails_is_reported_and_joined_again(cluster, fault):
-    cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
-    cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["relay"]')
-    with cluster.config_path.open("a") as config:
-        config.write(f'[[hosts]]\nname = "{FEED_HOST}"\naddress = "{get_address(FEED_HOST)}"\nroles = ["relay"]\n')
-        config.write(f'directory = "{cluster.directory / "second-relay"}"\nring_slots = 65536\nidle = "sleep"\n')
-    cluster.start_daemon("receiver", FEED_HOST)
-    daemons = start_hosts(cluster, receivers=("beta", "gamma"))
-    receiver = daemons["gamma", "receiver"]
-    wait_for_increase(cluster, "beta", "receiver", "relay_bytes_sent", 100_000)
-
-    if fault == "restart":
-        daemons["beta", "receiver"].kill()
-        daemons["beta", "receiver"].wait()
-    else:
-        cluster.run_shell("beta", "ip link delete data")
-    wait_for_failure(cluster, "gamma", receiver, "relay", "beta", "silent")
-    cluster.wait_for_fresh_price("gamma")
-
-    if fault == "restart":
-        wait_for_output(cluster.start_daemon("receiver", "beta"), "running")
-    else:
-        cluster.add_interface("beta", "data")
-    wait_for_repair(receiver, "relay", "beta")
-    wait_for_increase(cluster, "beta", "receiver", "relay_bytes_sent", 100_000)
-
-
 @pytest.mark.parametrize("has_own_interface", [True, False])
 @pytest.mark.parametrize("group, path", [(LIVE_GROUP, "live_group"), (MIRROR_GROUP, "mirror_group")])
 def test_slow_group_does_not_hold_up_the_other(cluster, has_own_interface, group, path):

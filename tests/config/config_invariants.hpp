@@ -33,7 +33,6 @@ inline std::string_view find_violated_invariant(const ClusterConfig& cluster) {
     if (host.address == 0 || !addresses.insert(host.address).second) return "addresses are unique";
     if (!std::has_single_bit(host.ring_slots) || host.ring_slots < 4096) return "ring_slots is a power of two";
     if (host.is_publisher && !host.is_recovery) return "a publisher host is a recovery host";
-    if (host.is_relay && (host.is_publisher || cluster.transport != TransportKind::kUnicast)) return "relays are valid";
   }
   return {};
 }

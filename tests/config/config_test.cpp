@@ -27,7 +27,8 @@ TEST(Config, MinimalFileStaysOnLoopback) {
   EXPECT_EQ(alpha.address, 0x7F000001);
   EXPECT_EQ(beta.address, 0x7F000002);
   EXPECT_TRUE(alpha.is_publisher && alpha.is_recovery);
-  EXPECT_FALSE(beta.is_publisher || beta.is_recovery || beta.is_relay);
+  EXPECT_FALSE(beta.is_publisher || beta.is_recovery);
+  EXPECT_TRUE(beta.is_forwarding_allowed);
   EXPECT_EQ(alpha.ring_slots, 1 << 21);
   EXPECT_EQ(beta.ring_slots, 1 << 20);
   EXPECT_EQ(alpha.directory, "/dev/shm");
@@ -151,6 +152,7 @@ TEST(Config, RejectsInconsistentHosts) {
       {"[[hosts]]\nname = 'b'\nroles = ['standby']", R"(hosts[1].roles = ["standby"]: expected any of)"},
       {"[[hosts]]\nname = 'b'\nroles = ['relay']", "requires network.transport"},
       {"[[hosts]]\nname = 'b'\nroles = ['relay', 'publisher']", "cannot be a relay"},
+      {"[[hosts]]\nname = 'b'\nroles = ['relay']\nforwarding = false", "contradicts the role"},
       {"[[hosts]]\nname = 'b'\nsender_cpu = 1", "requires the role"},
   };
   for (const auto& test_case : cases) {

@@ -38,8 +38,8 @@ class DatagramBuilder {
         append_chunk();
         break;
       case MessageType::kProbe:
-        append_fixed_part(ProbeMessage{
-            header_, {}, 1, test_time_ns, read_cookie(), {}, static_cast<ProbePurpose>(input_.read_below(3))});
+        append_fixed_part(
+            ProbeMessage{header_, {}, 1, test_time_ns, {}, static_cast<ProbePurpose>(input_.read_below(5))});
         bytes_.resize(kMinRequestSize);
         break;
       case MessageType::kStatus:

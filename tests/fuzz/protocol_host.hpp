@@ -12,7 +12,7 @@ namespace furlong::test_support {
 
 inline constexpr std::uint32_t kFuzzMaxInstruments = 12;
 
-// Hosts 0 and 1 are publishers, host 2 is a recovery host and a relay, and host 3 has no role. All limits are tiny.
+// Hosts 0 and 1 are publishers, host 2 is a recovery host, and host 3 has no role. All limits are tiny.
 [[nodiscard]] inline ClusterConfig make_fuzz_cluster(TransportKind transport) {
   ClusterConfig config{.stream = "test",
                        .max_instruments = kFuzzMaxInstruments,
@@ -25,8 +25,7 @@ inline constexpr std::uint32_t kFuzzMaxInstruments = 12;
     config.hosts.push_back({.name = std::to_string(index),
                             .address = 0x7F00'0001 + index,
                             .is_publisher = index < 2,
-                            .is_recovery = index < 3,
-                            .is_relay = index == 2 && transport == TransportKind::kUnicast});
+                            .is_recovery = index < 3});
   }
   return config;
 }

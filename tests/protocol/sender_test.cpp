@@ -29,7 +29,7 @@ class SenderTest : public testing::Test, public DatagramSink {
   }
 
   void publish(const std::vector<Update>& updates, std::int64_t time_ns) {
-    ASSERT_EQ(core.get_admission().admit_batch({make_private_session(1), next_sequence, kNoFeedTime, time_ns, updates},
+    ASSERT_EQ(core.get_admission().admit_batch({make_replay_session(1), next_sequence, kNoFeedTime, time_ns, updates},
                                                time_ns),
               PublishResult::kAccepted);
     next_sequence += updates.size();

@@ -61,10 +61,10 @@ void Host::deliver(const Packet& packet) {
     if (thread.transport && packet.port == port) thread.transport->deliver(channel, packet);
   };
   deliver_to(writer_thread, Port::kLive, Channel::kLive);
-  deliver_to(writer_thread, Port::kRepair, Channel::kRepair);
+  if (packet.is_multicast) deliver_to(writer_thread, Port::kRepair, Channel::kRepair);
   deliver_to(writer_thread, Port::kWriter, Channel::kControl);
-  deliver_to(sender_thread, Port::kSender, Channel::kControl);
-  deliver_to(server_thread, Port::kRepair, Channel::kRepair);
+  deliver_to(sender_thread, forwarder_ ? Port::kRelay : Port::kSender, Channel::kControl);
+  if (packet.is_multicast) deliver_to(server_thread, Port::kRepair, Channel::kRepair);
   deliver_to(server_thread, Port::kRecovery, Channel::kControl);
 }
 
@@ -131,6 +131,8 @@ void Host::start_writer(std::int64_t now_ns) {
   if (!config_.hosts[index_].is_publisher) {
     receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
+    if (config_.transport == TransportKind::kUnicast)
+      forwarder_ = std::make_unique<Forwarder>(start_thread(sender_thread, Port::kRelay));
     return;
   }
   const PublisherCore::Options options{.get_time_ns = [this] { return read_time_ns(); },
@@ -159,6 +161,8 @@ void Host::step(std::int64_t true_ns) {
     if (receiver_) run_passes(*receiver_loop_, kMaxWriterPassCount);
     if (receiver_) check_invariants();
   }
+  if (forwarder_ && true_ns >= sender_thread.paused_until_ns)
+    poll_forwarder(make_loop_context(sender_thread), *forwarder_);
   if (sender_ && true_ns >= sender_thread.paused_until_ns) run_passes(*sender_loop_, kMaxSendingPassCount);
   if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting() &&
       run_passes(*server_loop_, kMaxSendingPassCount)) {
@@ -249,6 +253,7 @@ void Host::crash_writer(std::int64_t restart_ns) {
   publisher_loop_.reset();
   receiver_loop_.reset();
   sender_.reset();
+  forwarder_.reset();
   publisher_.reset();
   receiver_.reset();
   writer_.reset();

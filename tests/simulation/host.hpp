@@ -7,6 +7,7 @@
 #include "protocol/publisher/publisher_loop.hpp"
 #include "protocol/publisher/sender_loop.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
+#include "protocol/relay/forwarder.hpp"
 #include "simulation/feed_model.hpp"
 #include "simulation/transport.hpp"
 
@@ -83,7 +84,7 @@ class Host final : public TimeSource {
   void save_segment();
 
   Thread writer_thread;
-  Thread sender_thread;
+  Thread sender_thread;  // On a receiver's host, the one that forwards.
   Thread server_thread;
   std::int64_t clock_drift_ppm = 0;
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
@@ -135,6 +136,7 @@ class Host final : public TimeSource {
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<PublisherCore> publisher_;
   std::unique_ptr<Sender> sender_;
+  std::unique_ptr<Forwarder> forwarder_;
   std::unique_ptr<SegmentProvider> server_provider_;
   std::unique_ptr<RecoveryServer> server_;
   std::unique_ptr<ReceiverLoop<Receiver>> receiver_loop_;

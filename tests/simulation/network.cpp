@@ -38,7 +38,7 @@ std::size_t Network::send(std::uint32_t source_index, Port source_port, const En
     const auto bytes = batch.bytes.subspan(offset, std::min(packet_size, batch.bytes.size() - offset));
     packet.bytes = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
     for (packet.host_index = 0; packet.host_index < config_.hosts.size(); ++packet.host_index) {
-      if (packet.port == Port::kLive && packet.host_index == source_index) continue;
+      if (is_multicast && packet.port == Port::kLive && packet.host_index == source_index) continue;
       if (is_multicast || config_.hosts[packet.host_index].address == destination.address)
         transmit(source_index, packet);
     }

@@ -1,101 +1,181 @@
 #include <gtest/gtest.h>
 
-#include <map>
 #include <set>
 
-#include "simulation/world.hpp"
+#include "simulation/cluster_fixture.hpp"
 
 namespace furlong::simulation {
 namespace {
 
-constexpr std::uint32_t kRelayCount = 3;
-constexpr std::uint32_t kHostCount = 1 + kRelayCount + 12;
+class RotationFixture : public ClusterFixture {
+ protected:
+  static constexpr std::uint32_t kFaultyHost = 7;
+  static constexpr std::size_t kMemberCount = kHostCount - 2;
 
-ClusterConfig make_config() {
-  ClusterConfig config{.stream = "simulation", .max_instruments = 24, .max_age_ns = 5 * kMillisecondNs};
-  config.transport = TransportKind::kUnicast;
-  config.reorder_window_updates = 4096;
-  config.retained_feed_updates = 16;
+  static ClusterConfig make_unicast_config() {
+    ClusterConfig config = make_config();
+    config.transport = TransportKind::kUnicast;
+    return config;
+  }
+
+  RotationFixture() : ClusterFixture(make_unicast_config()) {}
+
+  void start_burst(std::int64_t duration_ns) {
+    world_.burst_size = 300;  // Several datagrams in each step.
+    world_.burst_end_ns = world_.now_ns + duration_ns;
+  }
+
+  // The hosts that forward data during the next 100 ms.
+  std::set<std::uint32_t> find_forwarding_hosts() {
+    std::array<std::uint64_t, kHostCount> sizes{};
+    for (std::uint32_t index = 0; index < kHostCount; ++index)
+      sizes[index] = get_count(index, Counter::kRelayBytesSent);
+    world_.run_for(100 * kMillisecondNs);
+    std::set<std::uint32_t> indexes;
+    for (std::uint32_t index = 0; index < kHostCount; ++index) {
+      if (get_count(index, Counter::kRelayBytesSent) != sizes[index]) indexes.insert(index);
+    }
+    return indexes;
+  }
+
+  [[nodiscard]] std::uint64_t count_updates_missed_by_others() const {
+    return get_total(Counter::kUpdatesMissed) - get_count(kFaultyHost, Counter::kUpdatesMissed);
+  }
+
+  // Returns in how many steps a host other than kFaultyHost was not live.
+  int count_stale_steps(int step_count) {
+    int stale_count = 0;
+    for (int step = 0; step < step_count; ++step) {
+      world_.step();
+      bool is_live = true;
+      for (std::uint32_t index = kFirstPlainHost; index < kHostCount; ++index)
+        is_live = is_live && (index == kFaultyHost || get_status(index) == Status::kLive);
+      stale_count += is_live ? 0 : 1;
+    }
+    return stale_count;
+  }
+};
+
+TEST_F(RotationFixture, NoHostSendsMoreThanTwiceTheStreamBesidesTheStandbysCopy) {
+  std::array<std::uint64_t, kHostCount> sizes{};
+  const auto get_sent_size = [&](std::uint32_t index) {
+    return get_count(index, Counter::kLiveBytesSent) + get_count(index, Counter::kRelayBytesSent);
+  };
+  for (std::uint32_t index = 0; index < kHostCount; ++index) sizes[index] = get_sent_size(index);
+  const std::uint64_t encoded_size = get_count(kPrimary, Counter::kLiveBytesEncoded);
+  start_burst(100 * kMillisecondNs);
+  EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
+  const auto stream_size = static_cast<double>(get_count(kPrimary, Counter::kLiveBytesEncoded) - encoded_size);
   for (std::uint32_t index = 0; index < kHostCount; ++index) {
-    config.hosts.push_back({.address = 0x0A00'0001 + index,
-                            .is_publisher = index == 0,
-                            .is_recovery = index <= kRelayCount,
-                            .is_relay = index != 0 && index <= kRelayCount,
-                            .ring_slots = 2048});
+    const double max_ratio = index == kPrimary ? 3.2 : index == kStandby ? 0 : 2.2;
+    EXPECT_LE(static_cast<double>(get_sent_size(index) - sizes[index]), max_ratio * stream_size) << index;
   }
-  return config;
+  EXPECT_EQ(get_total(Counter::kUpdatesMissed), 0);
 }
 
-// To how many hosts each relay forwards in the next 100 ms.
-std::vector<std::int64_t> measure_loads(World& world) {
-  std::map<std::uint32_t, std::set<std::uint32_t>> destinations;
-  world.network.on_delivery = [&](const Packet& packet) {
-    if (packet.port == Port::kLive) destinations[packet.source.address].insert(packet.host_index);
+struct ForwarderFault {
+  std::string name;
+  std::function<void(World&, std::uint32_t, std::int64_t)> apply;  // With a host's index and the end.
+};
+
+auto impair_output(Impairment impairment) {
+  return [impairment](World& world, std::uint32_t host_index, std::int64_t end_ns) mutable {
+    impairment.end_ns = end_ns;
+    impairment.source_mask = 1U << host_index;
+    impairment.destination_mask = ~0b11U;  // The publishers see no fault on their own paths.
+    impairment.port_mask = 1U << static_cast<unsigned>(Port::kLive);
+    world.network.impair(impairment);
   };
-  world.run_for(100 * kMillisecondNs);
-  world.network.on_delivery = nullptr;
-  std::vector<std::int64_t> loads;
-  for (std::uint32_t index = 1; index <= kRelayCount; ++index) {
-    loads.push_back(std::ssize(destinations[world.config.hosts[index].address]));
-  }
-  return loads;
 }
 
-TEST(Relays, ShareTheHostsEvenlyAgainAfterAFailure) {
-  World world(Random(1), make_config(), false);
-  world.run_for(300 * kMillisecondNs);
-  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
+class FaultyForwarder : public RotationFixture, public testing::WithParamInterface<ForwarderFault> {};
 
-  world.hosts[1]->crash_writer(world.now_ns + 400 * kMillisecondNs);
-  world.run_for(100 * kMillisecondNs);
-  const std::vector<std::int64_t> loads = measure_loads(world);
-  EXPECT_EQ(loads[1] + loads[2], 12);
-  EXPECT_EQ(world.readers.back()->get_status(), Status::kLive);
-
-  // Every host loses the stream, and tries the relays in turn.
-  world.hosts[0]->sender_thread.paused_until_ns = world.now_ns + 330 * kMillisecondNs;
-  world.run_for(600 * kMillisecondNs);
-  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
-  EXPECT_TRUE(world.find_settled_epoch());
+TEST_P(FaultyForwarder, CostsOthersNoUpdateAndLeavesUntilItRecovers) {
+  start_burst(50 * kMillisecondNs);
+  world_.run_for(10 * kMillisecondNs);
+  GetParam().apply(world_, kFaultyHost, world_.now_ns + 400 * kMillisecondNs);
+  EXPECT_EQ(count_stale_steps(800), 0);
+  EXPECT_FALSE(find_forwarding_hosts().contains(kFaultyHost));
+  EXPECT_EQ(get_count(kPrimary, Counter::kFailedRelayAddress), world_.config.hosts[kFaultyHost].address);
+  world_.run_for(1100 * kMillisecondNs);
+  EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
+  EXPECT_EQ(count_updates_missed_by_others(), 0);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
-class ImpairedRelay : public testing::TestWithParam<Impairment> {};
+INSTANTIATE_TEST_SUITE_P(Rotation, FaultyForwarder,
+                         testing::Values(ForwarderFault{"Dead",
+                                                        [](World& world, std::uint32_t index, std::int64_t end_ns) {
+                                                          world.hosts[index]->crash_writer(end_ns);
+                                                        }},
+                                         ForwarderFault{"Paused",
+                                                        [](World& world, std::uint32_t index, std::int64_t end_ns) {
+                                                          world.hosts[index]->sender_thread.paused_until_ns = end_ns;
+                                                        }},
+                                         ForwarderFault{"Slow", impair_output({.delay_ns = 10 * kMillisecondNs})},
+                                         ForwarderFault{"Lossy", impair_output({.loss_percent = 50})}),
+                         [](const auto& parameter) { return parameter.param.name; });
 
-TEST_P(ImpairedRelay, IsLeftUntilItRecovers) {
-  World world(Random(1), make_config(), false);
-  world.run_for(300 * kMillisecondNs);
-  Impairment impairment = GetParam();
-  impairment.end_ns = world.now_ns + 2 * kSecondNs;
-  impairment.source_mask = 1U << 1U;
-  world.network.impair(impairment);
-  world.run_for(200 * kMillisecondNs);
-  for (std::uint32_t index = 1 + kRelayCount; index < kHostCount; ++index) {
-    EXPECT_EQ(world.readers[std::size_t{index} * World::kReadersPerHost]->get_status(), Status::kLive);
-    EXPECT_EQ(world.hosts[index]->get_counters()[Counter::kRelayFailovers].get() != 0, index % kRelayCount == 0);
-  }
-  world.run_for(2300 * kMillisecondNs);
-  EXPECT_EQ(measure_loads(world), (std::vector<std::int64_t>{4, 4, 4}));
+TEST_F(RotationFixture, LossyForwarderInAQuietMarketMakesNobodyStale) {
+  world_.quiet_market_end_ns = 10 * kSecondNs;
+  impair_output({.loss_percent = 80})(world_, kFaultyHost, 10 * kSecondNs);
+  EXPECT_EQ(count_stale_steps(4000), 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Relays, ImpairedRelay,
-                         testing::Values(Impairment{.delay_ns = 10 * kMillisecondNs}, Impairment{.loss_percent = 50}));
-
-TEST(Relays, TrialsAddLittleTrafficWhileAllAreSlow) {
-  World world(Random(1), make_config(), false);
-  world.run_for(300 * kMillisecondNs);
-  constexpr std::uint32_t kRelayMask = 0b1110;
-  world.network.impair(
-      {.end_ns = world.now_ns + 9 * kSecondNs, .source_mask = kRelayMask, .delay_ns = 10 * kMillisecondNs});
-  world.run_for(kSecondNs);
-  std::array<double, 2> packet_counts{};
-  world.network.on_delivery = [&](const Packet& packet) {
-    if (packet.port != Port::kLive || packet.host_index <= kRelayCount) return;
-    const bool is_own = packet.source.address == world.config.hosts[1 + packet.host_index % kRelayCount].address;
-    ++packet_counts.at(is_own ? 0 : 1);
+TEST_F(RotationFixture, QuietMarketSendsEachHostTwoDatagramsForEachEighthOfMaxAge) {
+  world_.config.max_age_ns = 40 * kMillisecondNs;
+  world_.quiet_market_end_ns = 10 * kSecondNs;
+  world_.run_for(50 * kMillisecondNs);
+  int packet_count = 0;
+  world_.network.on_delivery = [&](const Packet& packet) {
+    packet_count += packet.port == Port::kLive && packet.host_index == kFirstPlainHost ? 1 : 0;
   };
-  world.run_for(2 * kSecondNs);
-  EXPECT_GT(packet_counts[1], 0);
-  EXPECT_LT(packet_counts[1], 0.1 * packet_counts[0]);
+  world_.run_for(kSecondNs);
+  EXPECT_GT(packet_count, 2 * 150);
+  EXPECT_LT(packet_count, 2 * 220);
+}
+
+TEST_F(RotationFixture, HostsThatCannotReachEachOtherGetDirectSends) {
+  constexpr std::uint32_t kOtherHosts = ~0b11U;
+  world_.network.impair({world_.now_ns + kSecondNs, kOtherHosts, kOtherHosts, kLivePortMask, 100});
+  world_.run_for(400 * kMillisecondNs);
+  EXPECT_EQ(get_count(kPrimary, Counter::kForwardingHosts), 0);
+  EXPECT_EQ(count_stale_steps(2000), 0);
+  world_.run_for(kSecondNs);
+  EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
+}
+
+TEST_F(RotationFixture, SlownessOfAllHostsKeepsTheLoadSpread) {
+  world_.network.impair(
+      {.end_ns = 9 * kSecondNs, .source_mask = ~0b11U, .port_mask = kLivePortMask, .delay_ns = 10 * kMillisecondNs});
+  for (int step = 0; step < 4000; ++step) {
+    world_.step();
+    ASSERT_GE(get_count(kPrimary, Counter::kForwardingHosts), kMemberCount / 2);
+  }
+}
+
+TEST_F(RotationFixture, OneFragmentOfAHigherEpochDoesNotCutAHostOff) {
+  FragmentHeader header{.layout = {2, 2, 2, 2, 1}};
+  header.header.epoch = {first_epoch_.counter + 5, 1};
+  const auto counters = std::make_unique<Counters>();
+  const auto bytes = std::make_shared<std::vector<std::byte>>(sizeof(header) + 1);
+  write_fragment({world_.config, kStandby, *world_.hosts[kStandby]->sender_thread.transport, *counters, 1}, header,
+                 std::array<std::byte, 1>{}, *bytes);
+  world_.hosts[kFaultyHost]->deliver(
+      {.port = Port::kLive,
+       .source = world_.config.get_endpoint(world_.config.hosts.back().address, Port::kRelay),
+       .bytes = bytes,
+       .datagram_size = bytes->size()});
+  EXPECT_LT(wait_until_settled(header.header.epoch), 500 * kMillisecondNs);
+}
+
+TEST_F(RotationFixture, StandbyTakesOverWithADeadForwarder) {
+  world_.hosts[kFaultyHost]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
+  start_burst(10 * kMillisecondNs);
+  world_.run_for(5 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
+  EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 500 * kMillisecondNs);
+  EXPECT_GT(get_count(kStandby, Counter::kForwardingHosts), 0);
 }
 
 }  // namespace

@@ -65,13 +65,13 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                                        : needs_standby          ? 2
                                                                 : random.choose({1, 2, 2, 2, 3});
   const std::int64_t server_count = publisher_count + random.draw(0, 2);
-  const std::int64_t relay_count = config.transport == TransportKind::kUnicast ? random.draw(0, 2) : 0;
-  const std::int64_t host_count = server_count + random.draw(1, 3);
+  // Most unicast clusters get enough hosts for a rotation.
+  const std::int64_t extra_count = config.transport == TransportKind::kUnicast ? 3 * random.draw(0, 2) : 0;
+  const std::int64_t host_count = server_count + random.draw(1, 3) + extra_count;
   for (std::int64_t index = 0; index < host_count; ++index) {
     config.hosts.push_back({.address = 0x0A00'0001 + static_cast<std::uint32_t>(index),
                             .is_publisher = index < publisher_count,
                             .is_recovery = index < server_count,
-                            .is_relay = index >= publisher_count && index < publisher_count + relay_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
     // Otherwise the messages of an ordinary step could lap the sender.
     if (index < publisher_count && kinds.contains(kVariableMessages))
@@ -136,8 +136,8 @@ void log_topology(World& world) {
   world.write_log(fmt::format("path_delay_ns={} max_clock_error_ns={} source_clock_error_ns={}", config.path_delay_ns,
                               config.max_clock_error_ns, world.feed.clock_error_ns));
   for (const HostConfig& host : config.hosts) {
-    world.write_log(fmt::format("publisher={} recovery={} relay={} ring_slots={}", host.is_publisher, host.is_recovery,
-                                host.is_relay, host.ring_slots));
+    world.write_log(
+        fmt::format("publisher={} recovery={} ring_slots={}", host.is_publisher, host.is_recovery, host.ring_slots));
   }
   world.write_log(fmt::format("multicast={} max_age_ns={} takeover_timeout_ns={} window={} retained={} host_budget={}",
                               config.transport == TransportKind::kMulticast, config.max_age_ns,

@@ -19,7 +19,7 @@ class RedundancyPolicy {
   explicit RedundancyPolicy(const ClusterConfig& config) noexcept : config_(config) {}
 
   void on_report(std::uint32_t host_index, const ProbeMessage& report, std::int64_t now_ns) noexcept {
-    // Relays would forward the copies in separate sends, and a mirror is a copy already.
+    // The rotation has parity, and a mirror is a copy already.
     if (config_.transport != TransportKind::kMulticast || config_.mirror_group != 0 || now_ns < next_vote_ns_) return;
     const std::size_t copy_count = get_copy_count(now_ns);
     if (report.purpose == ProbePurpose::kCongestionReport) {

@@ -50,11 +50,9 @@ void Sender::select_destinations() noexcept {
     }
     return;
   }
-  const bool has_relays = std::ranges::any_of(config.hosts, &HostConfig::is_relay);
-  for (std::uint32_t index = 0; index < config.hosts.size(); ++index) {
-    if (has_relays ? config.hosts[index].is_relay : index != context_.host_index && !config.hosts[index].is_removed) {
-      destinations_.push_back({context_.get_endpoint(index, Port::kLive)});
-    }
+  for (const HostConfig& host : config.hosts) {
+    if (&host != &context_.get_host() && !host.is_removed)
+      destinations_.push_back({config.get_endpoint(host.address, Port::kLive), host.is_publisher});
   }
 }
 
@@ -63,7 +61,9 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
   decoder_.visit_messages(batch, source, [&](const Message& message) {
     ++valid_count;
     if (message.type != MessageType::kProbe) return;
-    if (const auto probe = message.read<ProbeMessage>(); probe.purpose < ProbePurpose::kLossReport) {
+    if (const auto probe = message.read<ProbeMessage>(); probe.purpose == ProbePurpose::kReceipt) {
+      shard_sender_.on_receipt(probe, now_ns);
+    } else if (probe.purpose < ProbePurpose::kLossReport) {
       answer_probe(context_, message, state_, {}, now_ns);
     } else if (state_ && message.epoch == state_->epoch) {
       redundancy_.on_report(message.host_index, probe, now_ns);
@@ -81,15 +81,17 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
     next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
     follow_head(now_ns);
   }
-  if (state_ && batch_.bytes.empty()) encode_batch(now_ns);
+  if (state_ && batch_.bytes.empty() && now_ns >= next_batch_ns_) encode_batch(now_ns);
   const bool has_batch = !batch_.bytes.empty();
-  if (has_batch) send_batch();
+  if (has_batch && shard_sender_.is_active()) send_through_rotation(now_ns);
+  if (!batch_.bytes.empty()) send_batch();
+  if (state_) shard_sender_.poll(now_ns);
   if (!batch_.bytes.empty() && redundancy_.get_copy_count(now_ns) != 0) redundancy_.on_congestion(now_ns);
   if (state_ && now_ns >= next_announcement_ns_) {
     if (batch_.bytes.empty()) select_destinations();  // After a reload.
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
-    announce_to_publishers(context_, state_, {}, true, now_ns);
+    announce_to_publishers(context_, state_, {}, true);
     if (view_.is_slot_blocked(state_->ring_position, std::exchange(announced_cursor_, view_.load_cursor())))
       state_.reset();
   }
@@ -109,7 +111,9 @@ void Sender::follow_head(std::int64_t now_ns) noexcept {
 }
 
 // The status precedes the data on the live path, so hosts know how to enter the epoch without asking.
-void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept {
+void Sender::start_epoch(StreamState& state, std::int64_t now_ns) noexcept {
+  shard_sender_.start_epoch(state.epoch, now_ns);
+  next_batch_ns_ = next_heartbeat_ns_ = kNoTimeNs;
   if (state.epoch_start.is_continuation()) {
     state.ring_position = state.epoch_ring_position;
     const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
@@ -117,7 +121,7 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) const noexcept
     state.set_feed_position(position);
     state.origin_time_ns = state.epoch_start.times.first_origin_time_ns;
   }
-  const StatusMessage status = describe_segment(state, {}, now_ns);
+  const StatusMessage status = describe_segment(state, {});
   for (const Destination& destination : destinations_) context_.send_message(destination.endpoint, status);
 }
 
@@ -140,14 +144,21 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
     next_head_check_ns_ = kNoTimeNs;
   } else if (!encoder_.is_empty()) {
     recent_sends_ = {send, recent_sends_.front()};
-  } else if (has_new_heartbeat_ || now_ns >= next_repeat_ns_) {
+  } else if ((has_new_heartbeat_ && (now_ns >= next_heartbeat_ns_ || state_->flags != heartbeat_flags_)) ||
+             now_ns >= next_repeat_ns_) {
     begin_data(now_ns);  // The flags may have changed.
     encoder_.add_heartbeat(state_->next_sequence, state_->origin_time_ns);
     has_new_heartbeat_ = false;
+    heartbeat_flags_ = state_->flags;
     interval_ns = 3 * repeat_interval_ns_;
   }
   if (encoder_.is_empty()) return;
+  if (shard_sender_.is_active()) {
+    next_batch_ns_ = encoder_.is_full() ? now_ns : now_ns + shard_sender_.get_batch_interval_ns();
+    next_heartbeat_ns_ = now_ns + std::min(context_.config.max_age_ns / 8, kMaxRepeatIntervalNs);
+  }
   batch_ = encoder_.finish_data();
+  context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
 }
@@ -240,10 +251,21 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
   }
 }
 
+// A standby gets a copy of its own. Its takeover then depends on no third host, and its link, which also carries the
+// feed, takes no parity.
+void Sender::send_through_rotation(std::int64_t now_ns) noexcept {
+  for (Destination& destination : destinations_) {
+    if (destination.is_publisher)
+      context_.counters[Counter::kLiveBytesSent].add(context_.transport.send(destination.endpoint, batch_));
+    destination.sent_size = 0;
+  }
+  shard_sender_.send_batch(std::exchange(batch_, {}), now_ns);
+}
+
 // Each destination has its own send buffer, so one that is full loses what another has taken.
 void Sender::send_batch() noexcept {
   std::size_t complete_count = 0;
-  for (auto& [endpoint, sent_size] : destinations_) {
+  for (auto& [endpoint, is_publisher, sent_size] : destinations_) {
     if (sent_size < batch_.bytes.size()) {
       const std::size_t size =
           context_.transport.send(endpoint, {batch_.bytes.subspan(sent_size), batch_.datagram_size});

@@ -8,16 +8,18 @@
 #include "protocol/delivery/redundancy_policy.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
+#include "protocol/relay/shard_sender.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
 
 // Sends the live stream while its host's writer is the active publisher. It is one more
 // reader of the ring and shares nothing else with the publishing thread. Whatever was committed during one send call
-// goes into the next, so batches grow with the load and no timer delays an update.
+// goes into the next, so batches grow with the load and no timer delays an update. Only a rotation of forwarding hosts
+// has a minimum interval between batches.
 //
-// Its transport and its only input is the Port::kSender socket. That gets clock probes only while no recovery server
-// can answer them, so reading it every few hundred microseconds is enough.
+// Its transport and its only input is the Port::kSender socket. That gets the rotation's receipts, and clock probes
+// while no recovery server can answer them, so reading it every few hundred microseconds is enough.
 class Sender {
  public:
   Sender(const HostContext& context, const SegmentView& view);
@@ -36,18 +38,20 @@ class Sender {
  private:
   struct Destination {
     Endpoint endpoint;
+    bool is_publisher = false;
     std::size_t sent_size = 0;  // Of batch_.
   };
 
   void select_destinations() noexcept;
   void follow_head(std::int64_t now_ns) noexcept;
-  void start_epoch(StreamState& state, std::int64_t now_ns) const noexcept;
+  void start_epoch(StreamState& state, std::int64_t now_ns) noexcept;
   void begin_data(std::int64_t now_ns) noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
   [[nodiscard]] std::int64_t repeat_recent_updates(std::size_t copy_count, std::int64_t now_ns) noexcept;
   void send_batch() noexcept;
+  void send_through_rotation(std::int64_t now_ns) noexcept;
 
   HostContext context_;
   SegmentView view_;
@@ -56,6 +60,7 @@ class Sender {
   MessageDecoder decoder_;
   BatchEncoder encoder_;
   std::vector<Destination> destinations_;
+  ShardSender shard_sender_{context_};
   std::optional<StreamState> state_;
   Epoch started_epoch_;
   std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
@@ -72,6 +77,9 @@ class Sender {
   std::uint64_t last_slot_count_ = 0;   // Of the last read_ring.
   std::uint64_t announced_cursor_ = 0;  // At the last announcement.
   bool has_new_heartbeat_ = false;
+  std::int64_t next_batch_ns_ = kNoTimeNs;
+  std::int64_t next_heartbeat_ns_ = kNoTimeNs;  // Unless the flags have changed.
+  std::uint64_t heartbeat_flags_ = 0;           // Of the last heartbeat.
   std::int64_t next_head_check_ns_ = kNoTimeNs;
   std::int64_t repeat_interval_ns_ = kMillisecondNs;
   std::int64_t next_repeat_ns_ = kNoTimeNs;  // Set by the first poll after a send.

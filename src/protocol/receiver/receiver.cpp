@@ -31,9 +31,18 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       window_(context.config.get_reorder_window_size()),
       assembler_(writer),
       transition_(context, writer, servers_),
-      relay_lease_(context),
       epoch_(writer.get_state().epoch) {
-  if (context.get_host().is_relay) relay_.emplace(context);
+  if (context.config.transport == TransportKind::kUnicast && !context.get_host().is_publisher) shards_.emplace(context);
+}
+
+void Receiver::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  const auto on_batch = [&](const DatagramBatch& datagrams, const Endpoint& origin) {
+    on_datagrams(datagrams, origin, now_ns, [](const Message&) {});
+  };
+  if (!shards_ || !shards_->is_forwarder(source)) return on_batch(batch, source);
+  shards_->on_fragments(batch, source, now_ns, on_batch);
+  // One fragment fences the lower epochs out, so their publishers must learn of it even if no batch is ever complete.
+  follow(shards_->get_epoch());
 }
 
 void Receiver::follow(const Epoch& epoch) noexcept {
@@ -144,8 +153,6 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
       StatusMessage status = describe_stream(now_ns);
       status.cookie = context_.get_cookie(message.host_index);
       context_.send_message(message.host_index, Port::kWriter, status);
-    } else if (relay_) {
-      relay_->on_probe(message, now_ns);
     }
   }
   if (message.type > MessageType::kSnapshotChunk) return;
@@ -158,7 +165,7 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
     follow(message.epoch);
   }
   if (message.type == MessageType::kLive) [[likely]] {
-    on_live(DataMessage(message), message.host_index, now_ns);
+    on_live(DataMessage(message), now_ns);
   } else if (message.type == MessageType::kSnapshotChunk) {
     on_chunk(message, now_ns);
   } else {
@@ -174,7 +181,7 @@ void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std:
   requester_.on_progress(host_index, data.get_range(), now_ns);
 }
 
-void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
+void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   live_monitor_.on_live(header, now_ns);
   status_head_.reset();
@@ -183,14 +190,12 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
     for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
   queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags), live_drained_ns_,
                             now_ns);
-  if (relay_) relay_->on_live(data, now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
     const auto host = std::ranges::find(hosts, publisher_address_, &HostConfig::address);
     if (host != hosts.end()) servers_.set_root(static_cast<std::uint32_t>(host - hosts.begin()), now_ns);
   }
-  bool is_late = false;
   if (const ClockBound bound = prober_.get_estimator().get_bound(now_ns); bound.is_known()) {
     const std::int64_t age_ns = now_ns - (header.base.origin_time_ns + bound.offset_ns);
     if (age_ns < 0) [[unlikely]] {
@@ -200,10 +205,8 @@ void Receiver::on_live(const DataMessage& data, std::uint32_t host_index, std::i
       is_clock_bound_changed_ = true;
     } else if (header.base.origin_time_ns != kNoTimeNs) {
       context_.counters[Counter::kApparentAgeNs].set(age_ns);
-      is_late = age_ns > context_.config.max_age_ns;
     }
   }
-  relay_lease_.on_live_data(host_index, data.get_range(), header.base.origin_time_ns, is_late, now_ns);
   if (data.get_range().is_empty()) {
     observe_heartbeat(header.first_sequence, header.base.origin_time_ns);
   } else {
@@ -294,10 +297,6 @@ void Receiver::install_snapshot() noexcept {
 
 void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   const auto status = message.read<StatusMessage>();
-  if (status.reason == StatusReason::kUnverified && !message.is_from_server) {
-    relay_lease_.on_unverified(message.host_index, status.cookie);
-    return;
-  }
   if (message.is_from_server && status.reason != StatusReason::kAnnouncement) {
     servers_.on_reply(message.host_index, status.cookie);
     if (message.epoch < epoch_ && is_synchronized_) servers_.prolong_failure(message.host_index, now_ns);
@@ -379,11 +378,15 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
 
 bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
   live_drained_ns_ = now_ns;
+  if (shards_) {
+    shards_->release_batches(now_ns, [&](const DatagramBatch& batch, const Endpoint& source) {
+      on_datagrams(batch, source, std::max(now_ns, shards_->get_last_arrival_ns()));
+    });
+  }
   if (const auto head = std::exchange(status_head_, std::nullopt)) [[unlikely]] {
     observe_heartbeat(head->first, head->second);
     finish_batch(now_ns);
   }
-  if (relay_) relay_->flush(now_ns);
   return write_held_updates(now_ns);
 }
 
@@ -503,8 +506,6 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
                writer_.get_state().origin_time_ns + queue_delay_.get_total_delay_ns(now_ns), now_ns);
   loss_reporter_.poll(epoch_, servers_.get_root(), highest_live_sequence_,
                       queue_delay_.get_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs, now_ns);
-  if (relay_) relay_->poll(now_ns);
-  relay_lease_.poll(servers_.get_timeout_ns(), now_ns);
 }
 
 }  // namespace furlong

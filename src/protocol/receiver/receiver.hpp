@@ -11,10 +11,9 @@
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/live_monitor.hpp"
 #include "protocol/receiver/loss_reporter.hpp"
-#include "protocol/receiver/relay.hpp"
-#include "protocol/receiver/relay_lease.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
+#include "protocol/relay/shard_receiver.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
@@ -34,10 +33,8 @@ class Receiver {
   Receiver& operator=(const Receiver&) = delete;
   ~Receiver() = default;
 
-  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
-    on_datagrams(batch, source, now_ns, [](const Message&) {});
-  }
-  // Also passes each valid message to `on_message`, after handling it.
+  void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
+  // For a publisher's host, which gets no fragments. Also passes each valid message to `on_message`, after handling it.
   template <typename OnMessage>
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
                     OnMessage&& on_message) noexcept {
@@ -53,8 +50,8 @@ class Receiver {
         });
     finish_batch(now_ns);
   }
-  // Call it when no more live data is waiting, with a time from before the receive call that showed it. A relay then
-  // forwards without waiting for poll. Returns whether it wrote held updates, in which case more may remain.
+  // Call it when no more live data is waiting, with a time from before the receive call that showed it.
+  // Returns whether it wrote held updates, in which case more may remain.
   bool on_live_socket_drained(std::int64_t now_ns) noexcept;
   // Writes a part of the held updates that no hole precedes any more. Returns whether there were any.
   bool write_held_updates(std::int64_t now_ns) noexcept;
@@ -73,8 +70,8 @@ class Receiver {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_live_sequence_ : epoch_ != Epoch{};
   }
   // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
-  // otherwise be held as well, and copied twice. A relay's hosts must not wait for it.
-  [[nodiscard]] bool should_defer_live_data() const noexcept { return !relay_ && has_writable_updates(); }
+  // otherwise be held as well, and copied twice.
+  [[nodiscard]] bool should_defer_live_data() const noexcept { return has_writable_updates(); }
   // The host of the publisher that was last known to be active.
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
@@ -104,7 +101,7 @@ class Receiver {
   // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
-  void on_live(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
+  void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
@@ -142,8 +139,7 @@ class Receiver {
   ReorderWindow window_;
   SnapshotAssembler assembler_;
   EpochTransition transition_;
-  RelayLease relay_lease_;
-  std::optional<Relay> relay_;
+  std::optional<ShardReceiver> shards_;
 
   Epoch epoch_;
   bool is_synchronized_ = false;

@@ -63,9 +63,7 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   const std::size_t datagram_size = batch.datagram_size == 0 ? batch.bytes.size() : batch.datagram_size;
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
-    const std::size_t datagram_limit =
-        std::clamp<std::size_t>(kMaxBytesPerSend / datagram_size, 1, kMaxDatagramsPerSend);
-    const std::size_t size = std::min(batch.bytes.size() - consumed_size, datagram_limit * datagram_size);
+    const std::size_t size = std::min(batch.bytes.size() - consumed_size, get_max_send_size(datagram_size));
     const auto [sent_size, error] = send_once(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
     if (options_.path != nullptr) {
       options_.path->expected_count.add();

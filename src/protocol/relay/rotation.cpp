@@ -1,0 +1,133 @@
+#include "protocol/relay/rotation.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kMinSampleIntervalNs = 2 * kMillisecondNs;
+constexpr std::int64_t kFailedProbeIntervalNs = 10 * kMillisecondNs;  // It returns within 64 of them.
+constexpr std::int64_t kIdleProbeIntervalNs = 100 * kMillisecondNs;
+// With no receipt for this long and kSilentBits failed, a host is silent.
+constexpr std::int64_t kMinSilenceNs = 40 * kMillisecondNs;
+constexpr std::uint64_t kSilentBits = 0b111;
+constexpr std::int64_t kMaxRoundTripNs = kSecondNs;
+constexpr std::int64_t kMinUnreliableFailureCount = 3;  // Of 64 samples, so about 5% loss.
+
+}  // namespace
+
+Rotation::Rotation(const HostContext& context) : context_(context) {
+  if (context.config.transport != TransportKind::kUnicast) return;
+  hosts_.reserve(ClusterConfig::kMaxHostCount);
+  values_.reserve(ClusterConfig::kMaxHostCount);
+  for (auto* const list : {&candidates_, &responsive_hosts_, &members_}) list->reserve(ClusterConfig::kMaxHostCount);
+}
+
+void Rotation::reset(std::int64_t now_ns) noexcept {
+  hosts_.assign(context_.config.hosts.size(), {.receipt_ns = now_ns});
+  review_hosts(now_ns);
+}
+
+void Rotation::review_hosts(std::int64_t now_ns) noexcept {
+  // A host that a reload adds is started later.
+  hosts_.resize(context_.config.hosts.size(), {.is_silent = true});
+  candidates_.clear();
+  for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
+    if (can_forward(context_.config.hosts[index])) candidates_.push_back(index);
+  }
+  if (candidates_.size() < kMinHostCount) candidates_.clear();
+  find_responsive_hosts(now_ns);
+  const std::int64_t round_trip_ns =
+      responsive_hosts_.empty() ? 0 : compute_median([](const HostState& host) { return host.round_trip_ns; });
+  sample_timeout_ns_ =
+      2 * round_trip_ns + std::clamp(context_.config.max_age_ns / 2, kMillisecondNs, 5 * kMillisecondNs);
+  members_.clear();
+  if (responsive_hosts_.size() >= kMinHostCount) select_members();
+  context_.counters[Counter::kForwardingHosts].set(members_.size());
+}
+
+void Rotation::find_responsive_hosts(std::int64_t now_ns) noexcept {
+  responsive_hosts_.clear();
+  for (const std::uint32_t index : candidates_) {
+    HostState& host = hosts_[index];
+    if (host.is_awaited && now_ns - host.sample_ns > sample_timeout_ns_) host.end_sample(true);
+    if ((host.failure_bits & kSilentBits) == kSilentBits &&
+        now_ns - host.receipt_ns > kMinSilenceNs + 3 * sample_timeout_ns_) {
+      set_exclusion(index, &HostState::is_silent, true);
+    }
+    if (!host.is_silent) responsive_hosts_.push_back(index);
+  }
+}
+
+void Rotation::select_members() noexcept {
+  const std::int64_t median_count =
+      compute_median([](const HostState& host) -> std::int64_t { return std::popcount(host.failure_bits); });
+  for (const std::uint32_t index : responsive_hosts_) {
+    const HostState& host = hosts_[index];
+    const std::int64_t limit = host.is_unreliable ? median_count + 1 : 2 * median_count + kMinUnreliableFailureCount;
+    set_exclusion(index, &HostState::is_unreliable, std::popcount(host.failure_bits) >= limit);
+    if (!host.is_unreliable) members_.push_back(index);
+  }
+  // One failure suspends a host until its next sample, so a paused or dead one gets hardly any more shards.
+  const auto is_late = [&](std::uint32_t index) { return hosts_[index].is_late(); };
+  const std::size_t timely_count = members_.size() - std::ranges::count_if(members_, is_late);
+  if (2 * timely_count >= responsive_hosts_.size()) std::erase_if(members_, is_late);
+}
+
+void Rotation::set_exclusion(std::uint32_t host_index, bool HostState::*reason, bool is_set) noexcept {
+  HostState& host = hosts_[host_index];
+  if (is_set && !host.is_excluded()) {
+    context_.counters[Counter::kRelayFailovers].add();
+    context_.counters[Counter::kFailedRelayAddress].set(context_.config.hosts[host_index].address);
+  }
+  host.*reason = is_set;
+}
+
+std::int64_t Rotation::compute_median(std::int64_t (*get_value)(const HostState&)) noexcept {
+  values_.clear();
+  for (const std::uint32_t index : responsive_hosts_) values_.push_back(get_value(hosts_[index]));
+  const auto median = values_.begin() + (std::ssize(values_) - 1) / 2;
+  std::ranges::nth_element(values_, median);
+  return *median;
+}
+
+void Rotation::on_receipt(std::uint32_t forwarder_address, std::int64_t send_time_ns, std::int64_t now_ns) noexcept {
+  const auto index = std::ranges::find(candidates_, forwarder_address,
+                                       [&](std::uint32_t other) { return context_.config.hosts[other].address; });
+  if (index == candidates_.end() || send_time_ns > hosts_[*index].sample_ns) return;
+  HostState& host = hosts_[*index];
+  host.receipt_ns = now_ns;
+  host.round_trip_ns = std::min(now_ns - send_time_ns, kMaxRoundTripNs);
+  host.is_silent = false;
+  if (host.is_awaited && send_time_ns == host.sample_ns) host.end_sample(host.round_trip_ns > sample_timeout_ns_);
+}
+
+std::optional<std::uint32_t> Rotation::find_host_to_probe(std::int64_t now_ns) noexcept {
+  for (std::size_t count = 0; count < candidates_.size(); ++count) {
+    const std::uint32_t index = candidates_[++probe_cursor_ % candidates_.size()];
+    const HostState& host = hosts_[index];
+    const bool has_failed = !host.is_silent && (host.is_late() || host.is_unreliable);
+    if (!host.is_awaited && now_ns - host.sample_ns >= (has_failed ? kFailedProbeIntervalNs : kIdleProbeIntervalNs))
+      return index;
+  }
+  return std::nullopt;
+}
+
+std::uint32_t Rotation::begin_sample(std::uint32_t host_index, std::int64_t now_ns) noexcept {
+  HostState& host = hosts_[host_index];
+  if (host.is_awaited || now_ns - host.sample_ns < kMinSampleIntervalNs) return 0;
+  host.sample_ns = now_ns;
+  host.is_awaited = true;
+  return context_.config.hosts[select_reporter(host_index)].address;
+}
+
+// At random, so that a reporter's own fault is spread over all forwarders.
+std::uint32_t Rotation::select_reporter(std::uint32_t forwarder_index) noexcept {
+  const std::vector<std::uint32_t>& hosts = !members_.empty()               ? members_
+                                            : responsive_hosts_.size() >= 2 ? responsive_hosts_
+                                                                            : candidates_;
+  while (true) {  // Each list has at least two hosts.
+    const std::uint32_t index = hosts[derive_secret(context_.random_seed, draw_count_++) % hosts.size()];
+    if (index != forwarder_index) return index;
+  }
+}
+
+}  // namespace furlong

@@ -1,0 +1,111 @@
+#include "protocol/relay/shard_sender.hpp"
+
+#include "protocol/relay/erasure_code.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kReviewIntervalNs = kMillisecondNs;
+constexpr int kMaxProbesPerReview = 4;
+// A forwarder makes one send for each host, so batching adds a delay of the same order as forwarding does.
+constexpr std::int64_t kBatchIntervalPerHostNs = 8 * kMicrosecondNs;
+constexpr std::int64_t kMaxBatchIntervalNs = 500 * kMicrosecondNs;
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) noexcept {
+  return (dividend + divisor - 1) / divisor;
+}
+
+}  // namespace
+
+BatchLayout select_layout(const DatagramBatch& batch, std::size_t max_datagram_size,
+                          std::size_t max_data_shard_count) noexcept {
+  const std::size_t fragment_count = divide_rounding_up(batch.bytes.size(), max_datagram_size - sizeof(FragmentHeader));
+  const std::size_t data_count = std::clamp<std::size_t>(max_data_shard_count, 1, fragment_count);
+  return {.batch_size = static_cast<std::uint16_t>(batch.bytes.size()),
+          .datagram_size = static_cast<std::uint16_t>(batch.datagram_size),
+          .data_shard_count = static_cast<std::uint8_t>(data_count),
+          .parity_shard_count = static_cast<std::uint8_t>(std::min(data_count, kMaxParityShardCount)),
+          .column_count = static_cast<std::uint8_t>(divide_rounding_up(fragment_count, data_count))};
+}
+
+ShardSender::ShardSender(const HostContext& context, std::size_t max_data_shard_count)
+    : context_(context), max_data_shard_count_(max_data_shard_count), rotation_(context) {
+  if (context.config.transport != TransportKind::kUnicast) return;
+  shards_.resize(kMaxCodedBatchSize);
+  datagrams_.resize(kMaxBytesPerSend);
+}
+
+void ShardSender::start_epoch(const Epoch& epoch, std::int64_t now_ns) noexcept {
+  if (context_.config.transport != TransportKind::kUnicast) return;
+  epoch_ = epoch;
+  batch_number_ = 0;
+  rotation_.reset(now_ns);
+}
+
+void ShardSender::on_receipt(const ProbeMessage& receipt, std::int64_t now_ns) noexcept {
+  if (receipt.header.epoch != epoch_) return;
+  rotation_.on_receipt(static_cast<std::uint32_t>(receipt.nonce), receipt.send_time_ns, now_ns);
+}
+
+void ShardSender::poll(std::int64_t now_ns) noexcept {
+  if (epoch_ == Epoch{} || now_ns < next_review_ns_) return;
+  next_review_ns_ = now_ns + kReviewIntervalNs;
+  rotation_.review_hosts(now_ns);
+  for (int count = 0; count < kMaxProbesPerReview; ++count) {
+    const std::optional<std::uint32_t> index = rotation_.find_host_to_probe(now_ns);
+    if (!index) return;
+    FragmentHeader probe{.send_time_ns = now_ns, .reporter_address = rotation_.begin_sample(*index, now_ns)};
+    probe.header.epoch = epoch_;
+    const std::size_t size = write_fragment(context_, probe, {}, datagrams_);
+    context_.transport.send(context_.get_endpoint(*index, Port::kRelay), {std::span(datagrams_).first(size), size});
+  }
+}
+
+std::int64_t ShardSender::get_batch_interval_ns() const noexcept {
+  const ClusterConfig& config = context_.config;
+  return std::min({kBatchIntervalPerHostNs * std::ssize(config.hosts), kMaxBatchIntervalNs, config.max_age_ns / 8});
+}
+
+void ShardSender::send_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept {
+  const std::span<const std::uint32_t> members = rotation_.get_members();
+  FragmentHeader header{
+      .batch_number = batch_number_++,
+      .send_time_ns = now_ns,
+      .layout = select_layout(batch, context_.config.get_max_datagram_size(),
+                              std::min(max_data_shard_count_, members.size() - kMaxParityShardCount))};
+  header.header.epoch = epoch_;
+  const BatchLayout& layout = header.layout;
+  std::fill_n(std::ranges::copy(batch.bytes, shards_.begin()).out,
+              layout.data_shard_count * layout.get_shard_size() - batch.bytes.size(), std::byte{});
+  for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
+    header.shard_index = static_cast<std::uint8_t>(index);
+    if (index == layout.data_shard_count) compute_parity_shards(layout, shards_);
+    // Each forwarder starts with the hosts that follow it in the list, so evenly spaced ones serve different hosts
+    // first.
+    const std::uint32_t host_index =
+        members[(header.batch_number + index * members.size() / layout.get_shard_count()) % members.size()];
+    header.reporter_address = rotation_.begin_sample(host_index, now_ns);
+    send_shard(header, host_index);
+  }
+}
+
+// What a full buffer refuses is lost like any other shard.
+void ShardSender::send_shard(FragmentHeader header, std::uint32_t host_index) noexcept {
+  const BatchLayout& layout = header.layout;
+  const std::size_t payload_size = layout.get_payload_size();
+  const std::size_t datagram_size = sizeof(header) + payload_size;
+  const std::span<const std::byte> shard = std::span(shards_).subspan(header.shard_index * layout.get_shard_size());
+  const std::uint32_t reporter_address = header.reporter_address;
+  for (std::size_t size = 0; header.column_index < layout.column_count; ++header.column_index) {
+    const bool is_last = header.column_index + 1 == layout.column_count;
+    header.reporter_address = is_last ? reporter_address : 0;
+    size += write_fragment(context_, header, shard.subspan(header.column_index * payload_size, payload_size),
+                           std::span(datagrams_).subspan(size));
+    if (!is_last && size < get_max_send_size(datagram_size)) continue;
+    context_.counters[Counter::kLiveBytesSent].add(
+        context_.transport.send(context_.get_endpoint(host_index, Port::kRelay),
+                                {std::span(datagrams_).first(std::exchange(size, 0)), datagram_size}));
+  }
+}
+
+}  // namespace furlong

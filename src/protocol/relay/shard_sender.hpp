@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/relay/rotation.hpp"
+
+namespace furlong {
+
+// `batch` has at most kMaxBytesPerSend. One data shard gets one copy, and more get two parity shards.
+[[nodiscard]] BatchLayout select_layout(const DatagramBatch& batch, std::size_t max_datagram_size,
+                                        std::size_t max_data_shard_count) noexcept;
+
+// The publisher's side of the rotation. It reaches every host that is not a publisher.
+//
+// Invariant: the shards of one batch go to different hosts, and an epoch's batch numbers are consecutive from 0.
+class ShardSender {
+ public:
+  // More data shards take fewer bytes, but make it likelier that three of a batch's hosts are slow at once. With 1,
+  // each batch is sent as two whole copies. bench/network/rotation_bench.cpp compares them (journal/relay-rotation.md).
+  static constexpr std::size_t kDefaultDataShardCount = 4;
+
+  explicit ShardSender(const HostContext& context, std::size_t max_data_shard_count = kDefaultDataShardCount);
+
+  void start_epoch(const Epoch& epoch, std::int64_t now_ns) noexcept;
+  void on_receipt(const ProbeMessage& receipt, std::int64_t now_ns) noexcept;
+  // Reviews the members, and probes hosts.
+  void poll(std::int64_t now_ns) noexcept;
+  // It must be active.
+  void send_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept;
+
+  // If false, the caller sends to each host itself.
+  [[nodiscard]] bool is_active() const noexcept { return !rotation_.get_members().empty(); }
+  // The least time between two batches that are not full. Each costs every host about two sends and two receives.
+  [[nodiscard]] std::int64_t get_batch_interval_ns() const noexcept;
+
+ private:
+  void send_shard(FragmentHeader header, std::uint32_t host_index) noexcept;
+
+  HostContext context_;
+  std::size_t max_data_shard_count_;
+  Rotation rotation_;
+  Epoch epoch_;
+  std::uint64_t batch_number_ = 0;
+  std::int64_t next_review_ns_ = kNoTimeNs;
+  std::vector<std::byte> shards_;
+  std::vector<std::byte> datagrams_;
+};
+
+}  // namespace furlong
