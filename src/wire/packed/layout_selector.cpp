@@ -13,7 +13,7 @@ namespace {
 using Values = std::span<const std::uint64_t>;
 using WidthCounts = std::array<std::uint32_t, 65>;  // By the number of bits that a value needs.
 
-constexpr std::size_t kMaxSampleInterval = 256;
+constexpr std::size_t kMaxSampleInterval = 128;
 constexpr std::uint64_t kMisfitCostBits = 400;   // An extended row's further bytes, and as much again for its time.
 constexpr std::size_t kNarrowSampleCount = 256;  // The narrow encoding does not depend on rare values.
 
