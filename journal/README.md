@@ -42,6 +42,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 ## The network
 
 - [Wire records: 40 bytes, delta-coded, or 24 bytes](wire-records.md)
+- [Packed frames: 9 bytes an update](packed-frames.md)
+- [One envelope, authentication and its nonces](authentication.md)
 - [Sending from the publishing thread against a sender thread](sender-thread.md)
 - [Where the 7 µs of one send goes](send-cost.md)
 - [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)

@@ -234,7 +234,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A CSV that was cut inside its last number was read as valid](truncated-csv.md)
 - [Truncating a segment ended its readers](truncated-segment.md)
 - [A wrong session together with a clock step needs two commands (open)](two-reset-commands.md)
-- [Datagrams are not authenticated (open)](unauthenticated-datagrams.md)
+- [Datagrams were not authenticated](unauthenticated-datagrams.md)
 - [A standby with other ids continued the stream](unchecked-ids.md)
 - [A snapshot hid a standby's differing update](uncompared-update.md)
 - [The rule for unfollowed epochs ended too early, and reclaimed too much](unfollowed-epoch-remainders.md)

@@ -37,8 +37,7 @@ recovered with rings of 65 and 500 ms, but not of 8 ms.
 
 | Test | What happens | Why it stays |
 |---|---|---|
-| `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyFillIt` | Copies fill one host's link without any loss or queue, and keep its repairs out. It was live 1.2 s after an outage | The sender has no evidence but that host's outage, which must not end the copies for all |
-| `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyExceedIt` | One link with a queue of 0.2 ms carries twice the stream, but not two copies. Its host was live after 1.8 s, when they had ended | The same: that queue is too short for a congestion report |
+| `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyExceedIt` | One link with a queue of 0.2 ms carries twice the stream, but not two copies. Its host was live after 1.8 s, when they had ended | The sender has no evidence but that host's outage, which must not end the copies for all, and that queue is too short for a congestion report |
 | `SlowerPathWithSmallWindow.DoesNotKeepALossyHostBlind` | 10% loss on a path that has become 5 ms slower looks like congestion, so with rings of 4 ms the snapshot proceeds at a few datagrams for each round trip. The host is never live in a second; if the path always had that delay, it is live for 60% of it | Taking the delay as the path's new minimum would also hide a standing queue, which pacing exists for |
 
 No fix was built for these.
@@ -49,3 +48,6 @@ With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 an
 
 **Cost.** During a long transfer a server copies its table once in each half window, which is at most one entry for each update. A receiver has a second symbol
 directory, of which about 3 MiB are resident by default. Status reason 5 is now "queued".
+
+With wire format 6, `RecoversWithinASecondIfTheyFillIt`, in which copies fill the link exactly, takes 0.27 s instead of 1.2 s and is an ordinary test. Nothing in the
+copies' policy changed, so the cause remains: at 0.95 of that link it takes 0.57 s.

@@ -1,4 +1,4 @@
-# Datagrams are not authenticated (open)
+# Datagrams were not authenticated
 
 **Found by** the design: the README of 0.3.0 listed it as a limit.
 
@@ -7,6 +7,6 @@ the cluster's own datagrams in the same way.
 
 **Cause.** A datagram has a checksum and a source address, but no key.
 
-**Not fixed.** It needs keys, their distribution and rotation, replay protection and a new live feed format for every firm's sender. None of that was attempted.
+**Fix.** [A tag in every datagram](../authentication.md), under a key that a cluster outside loopback needs unless it declines.
 
-**Test.** tests/cli/test_unauthenticated_feed.py, which is expected to fail.
+**Test.** `test_other_program_at_the_senders_address_publishes_nothing` in tests/cli/test_authentication.py.

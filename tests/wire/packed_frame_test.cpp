@@ -130,6 +130,44 @@ TEST_P(PackedFrameTest, AnyUpdatesSurviveAnyFrameBoundary) {
   }
 }
 
+// The frame is built from docs/wire-format.md.
+TEST_P(PackedFrameTest, HasTheDocumentedLayout) {
+  Bytes bytes;
+  const auto append_fields = [&](std::initializer_list<std::pair<std::uint64_t, unsigned>> fields) {
+    unsigned position = 0;
+    for (const auto& [code, width] : fields) {
+      for (unsigned bit = 0; bit < width; ++bit, ++position) {
+        if (position % 8 == 0) bytes.emplace_back();
+        bytes.back() |= std::byte((code >> bit & 1U) << position % 8);
+      }
+    }
+  };
+  const auto append_bytes = [&](std::initializer_list<std::uint8_t> values) {
+    for (const std::uint8_t value : values) bytes.push_back(std::byte{value});
+  };
+  // Attributes, origin, price, time, spread, id and sizes: all narrow, all wide, and a trade.
+  append_fields({{1, 2}, {1234, 14}, {5, 3}, {2, 4}, {77, 9}, {3, 5}, {4, 5}});
+  append_fields({{0b01'1110, 6}, {300, 10}, {(1 << 29) - 7, 30}, {(1 << 19) - 9, 20}, {1 << 11, 12}, {78, 9}, {0, 17}, {137, 17}});
+  append_fields({{1, 6}, {0, 2}, {1235, 14}, {0, 3}, {250, 12}, {79, 9}, {0, 5}, {9, 17}});
+  append_bytes({0x12, 0x16, 0x00, 0x00, 0x10, 5, 80, 0, 0, 0, 3, 1, 4});  // A status.
+  append_bytes({0, 0, 0x00, 0x7F, 0x68, 0x80 | 13});                      // Padding and the control bytes.
+  append_bytes({2, 0, 10, 0, 3, 0x33, 20, 0, 14, 0x77, 30, 0x55, 4, 0x77, 12, 0x55, 5, 0x22, 17, 0, 9, 0, 0, 0});
+  ASSERT_EQ(decode_frame({bytes, 4, {1000, kTimeNs}}), FrameStatus::kExtended);
+
+  Update one_sided = make_quote(78, kTimeNs + 4991, {kNoPrice, -700'000, 0, 137});
+  one_sided.flags = kRefreshFlag;
+  one_sided.reserved = kPartialStep;
+  const std::array<TimedUpdate, 4> expected{
+      {{make_quote(77, kTimeNs + 5000, {12'340'000'000, 12'360'000'000, 300, 400}), 1000 + 64},
+       {one_sided, 1000 + 301 * 64},
+       {make_trade(79, kTimeNs + 4991, {12'350'000'000, 250}, {.venue = 9}), 1000 + 301 * 64},
+       {make_status(80, kTimeNs + 4988, TradingStatus::kHalted), 1000 + (301 + 0x1000) * 64}}};
+  for (std::size_t index = 0; index < expected.size(); ++index) {
+    EXPECT_TRUE(is_identical(decoded[index].update, expected[index].update)) << "index=" << index;
+    EXPECT_EQ(decoded[index].origin_time_ns, expected[index].origin_time_ns);
+  }
+}
+
 TEST_P(PackedFrameTest, UpdatesWithoutOriginTimesHaveTheFrameOfThoseWithEqualOnes) {
   for (int round = 0; round < 200; ++round) {
     Records records = make_random_market(1 + random() % 150);
