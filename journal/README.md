@@ -94,6 +94,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Feed files and recordings](feed-files-and-recordings.md)
 - [Version 2 of feed files and recordings](file-format-2.md)
 - [A CSV that cannot show a hole is not merged](csv-exports.md)
+- [Continuing after a position](continuing-after-a-position.md)
 - [Continuing a recording, and merging DBN files](continuing-recordings.md)
 - [CSV files that overlap](overlapping-files.md)
 - [Backtests](backtests.md)

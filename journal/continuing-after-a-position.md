@@ -16,6 +16,7 @@ The segment has the table at its head only, and updates cannot be undone.
 | Take the snapshot at the head, deliver the ring's earlier updates without applying them, then report the snapshot | Chosen. They are never fresh, so no rule of freshness changes, and the live path has no new branch |
 
 The snapshot's bindings give each earlier update its symbol. If an id has changed its symbol since the position, the interval is a gap instead.
+The writer's mark of such a change was at first also set by a repeated definition in the same batch as a listing, which gave 6 of 30 restarts in a test a false gap.
 
 ## The recorder
 

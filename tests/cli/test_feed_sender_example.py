@@ -11,18 +11,20 @@ import time
 
 import pytest
 
+from support.envelope import HEADER_SIZE
 from support.live_feed import QUOTE_KIND, REFRESH_FLAG
 from support.loopback_cluster import TIMEOUT_SECONDS
 
 SO_ATTACH_FILTER = 26
+UPDATES_OFFSET = HEADER_SIZE + 40
 
 
 @pytest.fixture
 def line(cluster):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as line:
-        # A classic BPF program that drops heartbeats, which would overflow the buffer.
-        program = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x80, 0, 0, 0, 0x25, 0, 1, 40, 6, 0, 0, 2000,
-                                                          6, 0, 0, 0))
+        # A classic BPF program that drops heartbeats, which would overflow the buffer. It counts the UDP header.
+        program = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x80, 0, 0, 0, 0x25, 0, 1, UPDATES_OFFSET + 8,
+                                                          6, 0, 0, 2000, 6, 0, 0, 0))
         line.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 4, ctypes.addressof(program)))
         line.bind(("127.0.0.1", cluster.base_port + 10))
         line.settimeout(TIMEOUT_SECONDS)
@@ -35,7 +37,7 @@ def command(cluster, build_directory):
 
 
 def receive_bids(line):
-    updates = struct.iter_unpack("<4xBB10xq16x", line.recv(2000)[40:])
+    updates = struct.iter_unpack("<4xBB10xq16x", line.recv(2000)[UPDATES_OFFSET:])
     return [bid // 10**9 for kind, flags, bid in updates if kind == QUOTE_KIND and not flags & REFRESH_FLAG]
 
 
