@@ -77,9 +77,8 @@ class Injector:
         event.disturbs_publisher = "publisher" in target_roles or (
             "publisher" in roles and get_direction(series) != "in"
         )
-        is_source_affected = event.disturbs_publisher or "relay" in target_roles
         destinations = fault.targets if get_direction(series) == "in" else (*fault.targets, *fault.peers)
-        event.readers = None if is_source_affected else self.list_readers(destinations)
+        event.readers = None if event.disturbs_publisher else self.list_readers(destinations)
         if len(fault.targets) < len(self.topology.hosts):
             event.targeted_readers = self.list_readers(fault.targets)
         await sleep_until(start_ns)
@@ -118,10 +117,8 @@ class Injector:
             any(self.cluster.processes[plan.name].is_running and plan not in plans for plan in candidates)
             for candidates in (self.topology.list_processes("recovery"), self.topology.list_processes("publisher"))
         )
-        is_source_affected = (
-            any(plan.role == "feeder" for plan in plans)
-            or (event.disturbs_publisher and (active_host is None or active_host in writer_hosts))
-            or any("relay" in self.topology.hosts[name].roles for name in writer_hosts)
+        is_source_affected = any(plan.role == "feeder" for plan in plans) or (
+            event.disturbs_publisher and (active_host is None or active_host in writer_hosts)
         )
         event.readers = None if is_source_affected or not has_server else event.targeted_readers
         is_stopped = series.kind in ("kill", "restart", "wipe") or (
