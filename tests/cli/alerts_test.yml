@@ -72,7 +72,7 @@ tests:
     input_series:
       - {series: 'furlong_path_is_up{host="a", kind="feed_line", path="line_a"}', values: 1+0x6}
       - {series: 'furlong_path_is_up{host="a", kind="feed_line", path="line_b"}', values: 0+0x6}
-      - {series: 'furlong_path_is_up{host="a", kind="relay", path="b"}', values: 1 0 0 1+0x3}
+      - {series: 'furlong_path_is_up{host="a", kind="recovery_server", path="b"}', values: 1 0 0 1+0x3}
       - {series: 'furlong_path_is_up{host="a", kind="received_group", path="mirror_group"}', values: 0+0x6}
       - {series: 'furlong_feed_gaps_total{host="a"}', values: 0 1+0x5}
       - {series: 'furlong_host_budget_exhaustions_total{host="a", requesting_host="c"}', values: 0+1x6}

@@ -32,7 +32,7 @@ def wait_for_every_daemon(cluster, counter_name, expected_value):
 
 
 @pytest.mark.parametrize("source", ["generator", "udp"])
-@pytest.mark.parametrize("transport", ["multicast", "unicast", "relay"])
+@pytest.mark.parametrize("transport", ["multicast", "unicast"])
 def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster, transport, source):
     cluster.edit_config('takeover_timeout = "200ms"', 'takeover_timeout = "2s"')
     if source == "udp":
@@ -49,8 +49,6 @@ def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster,
         cluster.edit_config('roles = ["publisher"]  # The standby.', 'roles = ["recovery"]')
     if transport != "multicast":
         cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
-    if transport == "relay":
-        cluster.edit_config('name = "gamma"\n', 'name = "gamma"\nroles = ["relay"]\n')
     supervisor = cluster.start_cluster()
     active_host = cluster.wait_for_standby()[0] if source == "udp" else "alpha"
     epoch = cluster.get_counter(active_host, "publisher", "epoch_counter")
@@ -70,7 +68,7 @@ def test_host_is_added_and_removed_without_a_restart_or_an_epoch_change(cluster,
     def count_refusals():
         return sum(daemon["counters"]["datagrams_unconfigured"] for daemon in get_daemons(cluster))
 
-    if transport != "unicast":  # Without live data or a relay, a removed host sends nothing.
+    if transport != "unicast":  # Without live data, a removed host sends nothing.
         refusal_count = count_refusals()
         cluster.start_command("receiver", old_config_path, "--host", "delta")
         wait_until(lambda: count_refusals() > refusal_count, "the removed host is refused")
