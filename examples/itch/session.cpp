@@ -1,5 +1,7 @@
 #include "session.hpp"
 
+#include <utility>
+
 #include "log.hpp"
 
 namespace itch {
@@ -11,7 +13,9 @@ Session::Session(furlong::Publisher& publisher, std::string_view name, const Ses
       times_(discovery.get_times().value()),
       first_new_sequence_(discovery.get_end_sequence()),
       normalizer_(times_.midnight_ns, snapshot_server == nullptr),
-      sequencer_(std::bind_front(&Session::publish_message, this)) {
+      sequencer_(std::bind_front(&Session::publish_message, this)),
+      // The stream keeps the first snapshot after a feed gap, so a handler that has the volumes must be first.
+      snapshot_check_interval_ns_((snapshot_server == nullptr ? 5 : 100) * furlong::kMillisecondNs) {
   sequencer_.announce_messages(discovery.get_end_sequence(), arrival_time_ns);
   if (snapshot_server != nullptr) {
     snapshot_client_.emplace(*snapshot_server, name, furlong::get_time_ns());
@@ -47,8 +51,10 @@ void Session::add_packet(const MoldPacket& packet, std::int64_t arrival_time_ns)
 void Session::run_periodic_work(std::int64_t now_ns) {
   if (snapshot_client_) return receive_snapshot(now_ns);
   if (now_ns < next_snapshot_check_ns_) return;
-  next_snapshot_check_ns_ = now_ns + 10 * furlong::kMillisecondNs;
-  if (publisher_.needs_snapshot()) load_snapshot(sequencer_.get_next_sequence());
+  next_snapshot_check_ns_ = now_ns + snapshot_check_interval_ns_;
+  const bool needs_snapshot = publisher_.needs_snapshot();
+  if (std::exchange(was_snapshot_needed_, needs_snapshot) && needs_snapshot)
+    load_snapshot(sequencer_.get_next_sequence());
 }
 
 void Session::publish_message(std::uint64_t sequence, std::string_view message, std::int64_t arrival_time_ns) {

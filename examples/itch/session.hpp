@@ -45,6 +45,8 @@ class Session {
   Sequencer sequencer_;
   std::optional<SnapshotClient> snapshot_client_;
   std::int64_t feed_time_ns_ = furlong::kNoFeedTime;  // The running maximum of the messages' times.
+  std::int64_t snapshot_check_interval_ns_;
+  bool was_snapshot_needed_ = false;  // At the last check.
   std::int64_t next_snapshot_check_ns_ = 0;
   std::int64_t next_log_time_ns_ = 0;
 };

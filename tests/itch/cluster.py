@@ -61,6 +61,7 @@ class Result:
 class Cluster:
     def __init__(self, furlong_binary: Path, handler_binary: Path, directory: Path, feed_keys: str) -> None:
         self.counts_from_arrival = feed_keys == ARRIVAL_AGES
+        self.furlong_binary = furlong_binary
         self.handler_binary = handler_binary
         self.handler_prefix: list[str] = []  # A command that runs the handler.
         self.directory = directory

@@ -142,6 +142,22 @@ def test_handler_that_joins_from_a_snapshot_takes_over_without_a_gap(run_cluster
     assert count_epochs(result) == 2
 
 
+def reset_feed_of_unequal_handlers(cluster: Cluster) -> None:
+    cluster.open_market(["alpha"])
+    cluster.start_handler("beta", uses_snapshot=True)
+    for name in ("beta", "alpha", "beta"):
+        cluster.wait_for_standby()
+        command = [cluster.furlong_binary, "reset-feed", cluster.config_path, "--host", name]
+        process = cluster.start_process(name, "reset", command)
+        cluster.wait_until(lambda: process.poll() == 0, "the feed is reset")  # noqa: B023
+        cluster.run_for(0.3)
+        cluster.wait_until_fresh()
+
+
+def test_volumes_are_valid_after_a_reset_if_one_handler_has_them(run_cluster: Runner) -> None:
+    assert_no_violation(run_cluster(reset_feed_of_unequal_handlers))
+
+
 def hold_feed(cluster: Cluster, host_names: Sequence[str] = PUBLISHER_HOSTS) -> None:
     """First the link releases everything at once, and then it stays 300 ms late for a while."""
     cluster.open_market(host_names)
