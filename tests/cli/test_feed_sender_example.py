@@ -36,9 +36,42 @@ def command(cluster, build_directory):
     return [build_directory / "bin" / "feed_sender", cluster.config_path, "IBM"]
 
 
+def decode_compact_row(rows, control, layout):
+    """Returns the row's size, kind, flags and price, as docs/wire-format.md describes them."""
+    bits = int.from_bytes(rows, "little")
+    bit_count = 6 * (control >> 6)
+    attributes = bits % 2**bit_count
+    for name, control_bit, offset in [("origin", 0, 0), ("price", 2, 8), ("time", 1, 4), ("spread", 3, 12),
+                                      ("id", 7, 20), ("bid_size", 4, 16), ("ask_size", 5, 16)]:
+        is_wide = control >> control_bit & 1
+        width, exponents = layout[offset + 2 * is_wide:][:2]
+        if name == "price":
+            value = (bits >> bit_count) % 2**width - is_wide * (2**width // 2)
+            price = value * 2**(exponents % 16) * 5**(exponents // 16)
+        bit_count += width
+    return (bit_count + 7) // 8, QUOTE_KIND + (attributes & 1), REFRESH_FLAG * (attributes >> 2 & 1), price
+
+
+def decode_extended_row(rows, control):
+    offset, values = 3, []
+    for index in range(4):
+        size = int.from_bytes(rows[:3], "little") >> 4 * index & 15
+        values.append(int.from_bytes(rows[offset:][:size], "little"))
+        offset += size
+    return control & 127, values[2] >> 32 & 255, values[2] >> 40 & 255, values[3]
+
+
 def receive_bids(line):
-    updates = struct.iter_unpack("<4xBB10xq16x", line.recv(2000)[UPDATES_OFFSET:])
-    return [bid // 10**9 for kind, flags, bid in updates if kind == QUOTE_KIND and not flags & REFRESH_FLAG]
+    datagram = line.recv(2000)
+    update_count, = struct.unpack_from("<I", datagram, HEADER_SIZE + 24)
+    rows, layout, bids = datagram[UPDATES_OFFSET:], datagram[-24:], []
+    for control in datagram[-24 - update_count:-24]:
+        size, kind, flags, price = (
+            decode_extended_row(rows, control) if control >> 7 else decode_compact_row(rows, control, layout))
+        rows = rows[size:]
+        if kind == QUOTE_KIND and not flags & REFRESH_FLAG:
+            bids.append(price // 10**9)
+    return bids
 
 
 def wait_for_bids(line):
