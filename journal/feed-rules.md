@@ -37,6 +37,8 @@ bound of *f′* + `path_delay` for the new state. If it is after *t*, then *f′
 **Rule.**
 - A loss is a jump in the sequence, a refused call, `publish_feed_gap()`, or a `kFeedGap` update inside a message. The first three are losses of one publisher, which another
   may supply. The last is part of the message, so every publisher has it. Its gap precedes that message, so no state has the message without the gap.
+- A publisher that has stated a loss never copies or continues a table from before it, and the active one writes that gap at once. At first a stated loss was treated like
+  a jump. Two handlers that stated one loss a few messages apart then each copied the other's table, and the loss vanished. A statement directly before a jump is that jump.
 - `load_snapshot` replaces a publisher's whole table, if that has a feed gap which no snapshot has followed, and never behind its own position. The table then advances
   by messages like any other. It replaces the stream, as a new epoch, only once it has reached the stream's position, and only if it is more complete.
 - Completeness is one total order, `FeedCoverage`: no gap; then a gap with a snapshot; then a gap without. Within each class, the earlier gap is the better.
@@ -78,6 +80,7 @@ publisher knows, and at least the wall clock in milliseconds. Nothing compares i
 - After it has forgotten a state without a conflict, it refuses that session's repeats: messages before the old position, with no later feed time. The simulation showed that
   a generation numbered by a wrong wall clock can be heard long after its reset, and a slow line's copies then took prices back.
 - A replay that is playing keeps its table in a reset, since it could not get it again.
+- With a bounded clock, nothing is fresh after a reset unless its origin time follows the reset.
 - A reader whose segment was replaced accepts a lower generation, but no earlier position. Only a generation that it has not yet followed lets its position go back.
 
 | Option | Result |

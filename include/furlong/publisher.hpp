@@ -67,8 +67,9 @@ class Publisher {
   // a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns = kNoFeedTime) noexcept;
 
-  // States that this handler has lost updates since its last call. As with a jump in the sequence, another publisher
-  // that has no such loss supplies the state.
+  // States that updates are missing, and no jump in a sequence shows it. If this publisher is active, readers get a
+  // feed gap at once. Another publisher may then supply the state, until its handler states the loss too. This one
+  // never takes a table from before the loss again, unless its next call is a jump, which then counts as that loss.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.

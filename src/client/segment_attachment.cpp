@@ -66,8 +66,9 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   next_check_ns_ = now_ns + kCheckIntervalNs;
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
   const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
-  if (view_ && reader_state != nullptr) read_last_state();  // Also while live, since the header can become unreadable.
-  if (reader_state == nullptr) read_first_generation();
+  read_first_generation();
+  // Also while live, since the header can become unreadable.
+  if (view_ && reader_state != nullptr) read_last_state(*reader_state);
   if (is_live && !is_idle) return false;
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
@@ -88,11 +89,22 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   return true;
 }
 
-void SegmentAttachment::read_last_state() noexcept {
+void SegmentAttachment::read_last_state(const StreamState& reader_state) noexcept {
   const StreamState state = view_->read_last_state();
-  if (precedes(state, last_state_)) return;
+  // A repeated generation can be behind the updates that the reader has yet to record.
+  if (precedes(state, last_state_) || is_repeated_generation(state, reader_state)) return;
   last_state_ = state;
   record_state(state);
+}
+
+bool SegmentAttachment::is_repeated_generation(const StreamState& state,
+                                               const StreamState& reader_state) const noexcept {
+  return state.feed_generation != reader_state.feed_generation && !is_new_generation(state);
+}
+
+void SegmentAttachment::prepare_snapshot(const StreamState& reader_state) noexcept {
+  if (view_ && can_reset_repeat() && is_repeated_generation(view_->read_last_state(), reader_state))
+    record_unread_state(reader_state);
 }
 
 void SegmentAttachment::read_first_generation() noexcept {

@@ -27,6 +27,8 @@ class SegmentAttachment {
   // Looks for a new segment, and unmaps a removed one. True if that invalidated the earlier view, or found the first.
   // reader_state is null unless the reader has taken a snapshot of the current segment.
   [[nodiscard]] bool check_segment(std::int64_t now_ns, bool is_live, const StreamState* reader_state) noexcept;
+  // Call it before a later snapshot of the current segment, so that is_behind_earlier_segments includes reader_state.
+  void prepare_snapshot(const StreamState& reader_state) noexcept;
   // True if a new writer has changed the segment's max_age_ns.
   [[nodiscard]] bool refresh_max_age() noexcept { return view_ && view_->refresh_max_age(); }
   // Stops using the segment because of `error`.
@@ -55,7 +57,8 @@ class SegmentAttachment {
   [[nodiscard]] bool is_new_generation(const StreamState& state) const noexcept;
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
-  void read_last_state() noexcept;
+  [[nodiscard]] bool is_repeated_generation(const StreamState& state, const StreamState& reader_state) const noexcept;
+  void read_last_state(const StreamState& reader_state) noexcept;
   void read_first_generation() noexcept;
   void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {

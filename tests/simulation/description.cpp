@@ -64,8 +64,8 @@ void World::trace_hosts() {
       text += fmt::format(" is_active={} {} reset_count={} has_conflict={} is_late={}", publisher->is_active(),
                           get_name(publisher->get_readiness()), admission.get_reset_count(), admission.has_conflict(),
                           admission.get_excess_delay_ns() > config.max_age_ns / 2);
-      details += fmt::format(" feed: {} excess_delay_ns={}", describe_position(admission.get_position()),
-                             admission.get_excess_delay_ns());
+      details += fmt::format(" feed: {} generation={} excess_delay_ns={}", describe_position(admission.get_position()),
+                             describe_epoch({admission.get_version().generation, 0}), admission.get_excess_delay_ns());
     }
     const std::string key = text + std::to_string(session_id);
     if (std::exchange(traces_[index], key) != key) write_log(fmt::format("  host={} {} {}", index, text, details));

@@ -56,6 +56,7 @@ enum class FaultKind : std::uint8_t {
   kChangingSubscriptions,  // Readers add and remove symbols.
   kUserKinds,              // The feed has two user-defined kinds of update.
   kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment.
+  kLongEvents,             // An event has many updates: those of a long message, or of messages in up to two items.
 };
 
 // clang-format off
@@ -66,9 +67,10 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "impossible_session", "stray_heartbeats", "old_session", "sequence_jumps", "outlier_sequence", "source_clock_steps",
     "probe_faults", "gap_updates", "variable_messages", "rewinds", "handler_snapshots", "partial_snapshots",
     "untimed_heartbeats", "reported_losses", "different_ids", "different_times", "paused_standby", "constant_faults",
-    "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps"});
+    "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps",
+    "long_events"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kWallClockSteps) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kLongEvents) + 1);
 
 class FaultKinds {
  public:

@@ -67,6 +67,16 @@ TEST_F(FeedAge, OutlastsARestartAfterAReset) {
   expect_stale_only_while_delayed();
 }
 
+TEST_F(FeedAge, OfAMessageFromBeforeAResetHasNoBound) {
+  ASSERT_GT(count_fresh_samples(0), 0);
+  hosts_[kPrimary]->reset_feed();
+  run_for(kMillisecondNs);
+  publish_to_hosts(
+      FeedMessage{kWallOriginNs - kSecondNs, 1, kWallOriginNs + now_ns_ - 5 * kMillisecondNs, 0, make_opening(50)});
+  for (int count = 0; count < 20; ++count, run_for(kMillisecondNs)) ASSERT_EQ(get_fresh_bid(), 0);
+  EXPECT_EQ(subscriber_->get_last_state({0}).quote.bid_price, 50);
+}
+
 TEST_F(FeedAge, HasNoBoundWhileTheWallClockIsFarOff) {
   ASSERT_GT(count_fresh_samples(0), 0);
   for (const std::int64_t offset_ms : {-3'600'000, 3'600'000}) {

@@ -119,6 +119,16 @@ std::string step_source_clock(World& world, std::int64_t end_ns) {
   return fmt::format("step_ns={} corrected_at_ms={}", step_ns, correction_ns / kMillisecondNs);
 }
 
+// Each handler learns of it at its own time.
+std::string announce_loss(World& world, std::int64_t end_ns) {
+  for (const FeedLine& line : world.feed_lines) {
+    world.schedule(world.random.draw(world.now_ns, std::min(end_ns, world.now_ns + 300 * kMillisecondNs)), [&line] {
+      if (line.get_handler() != nullptr) line.get_handler()->announce_loss();
+    });
+  }
+  return "every handler states a loss";
+}
+
 std::string impair_probes(World& world, std::uint32_t host_index, std::int64_t end_ns) {
   const auto draw_delay_ns = [&] { return world.random.choose<std::int64_t>({0, (end_ns - world.now_ns) / 2}); };
   const ProbePath path{end_ns, world.random.choose({0, 50, 100}), draw_delay_ns(), draw_delay_ns()};
@@ -201,6 +211,7 @@ std::string start_fault(World& world, FaultKind kind, std::uint32_t host_index, 
       world.feed_lines[host_index].loss_end_ns = world.now_ns + 2 * World::kMeanStepNs;
       return fmt::format("host={} loses a message", host_index);
     case kReportedLosses:
+      if (world.random.draw_percent(40)) return announce_loss(world, end_ns);
       world.hosts[host_index]->loses_next_message = true;
       world.schedule(end_ns, [&world, host_index] { world.hosts[host_index]->loses_next_message = false; });
       return fmt::format("host={}", host_index);

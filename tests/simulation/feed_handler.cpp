@@ -22,7 +22,8 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
     : context_(context),
       planted_bug_(planted_bug),
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
-                    (has_kind(FaultKind::kUnsequencedFeed) || context.random.draw_percent(70))),
+                    (has_kind(FaultKind::kUnsequencedFeed) || has_kind(FaultKind::kLongEvents) ||
+                     context.random.draw_percent(70))),
       private_session_(make_private_session(context.random.draw_word())),
       reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
@@ -100,6 +101,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
     const FeedPosition previous_position = admission.get_position();
     poll_snapshot_channel(item, false, now_ns);
+    state_announced_loss(item);
     publish_item(item, batch);
     // A reset that preceded the process voids none of its items.
     if (is_voided && previous_position != end && admission.get_position() == end) record_lowest_item(item);
@@ -240,6 +242,10 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
       report_loss();
     }
   }
+  forget_earlier_updates();
+}
+
+void FeedHandler::forget_earlier_updates() {
   last_run_index_.reset();
   for (auto& [run_index, progress] : progress_) {
     progress.first_contiguous_index = std::max<std::uint64_t>(progress.end_index, 1);
@@ -247,11 +253,28 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   }
 }
 
+void FeedHandler::state_announced_loss(const FeedItem& item) {
+  const FeedPosition position{static_cast<std::uint64_t>(item.session_start_ns), item.first_sequence};
+  if (!has_announced_loss_ || !item.is_true || item.is_heartbeat() ||
+      context_.host.get_publisher()->get_admission().get_position() != position) {
+    return;
+  }
+  has_announced_loss_ = false;
+  stated_position_ = position;
+  context_.host.report_feed_loss();
+  forget_earlier_updates();
+}
+
 // The channel's snapshot is at one of the run's last items, so it can be ahead of the line or behind it. Now and then
 // the handler offers one that is not needed.
 void FeedHandler::poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns) {
   const FeedModel& feed = context_.truth.feed;
   Random& random = context_.random;
+  // A standby that has copied the stream's table discards it if their messages then differ, and asks again.
+  if (const auto progress = progress_.find(item.run_index);
+      progress != progress_.end() && context_.host.get_publisher()->needs_snapshot()) {
+    progress->second.snapshot_sequence.reset();
+  }
   if (!has_kind(FaultKind::kHandlerSnapshots) || !item.is_true || now_ns < next_snapshot_ns_ ||
       item.run_index != feed.get_run_index() || !random.draw_percent(50)) {
     return;
@@ -303,6 +326,7 @@ bool FeedHandler::follow_reset() {
   context_.truth.ages.record_restart(context_.host_index);
   forget_feed();
   lowest_items_.clear();
+  stated_position_.reset();
   arbitrated_ends_.clear();
   reset_ns_ = context_.host.read_time_ns();
   return true;

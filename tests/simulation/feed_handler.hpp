@@ -35,6 +35,10 @@ class FeedHandler {
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
   // The position of the snapshot with which it rejoined the feed's run, unless it has missed an update since.
   [[nodiscard]] std::optional<std::uint64_t> find_snapshot_sequence() const;
+  // Makes it report a loss that no jump shows, before its next consecutive message.
+  void announce_loss() { has_announced_loss_ = true; }
+  // Where it last did so since a reset.
+  [[nodiscard]] const std::optional<FeedPosition>& get_stated_position() const { return stated_position_; }
   // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
   [[nodiscard]] bool is_withholding() const { return is_withholding_; }
 
@@ -57,6 +61,8 @@ class FeedHandler {
   void publish_item(const FeedItem& item, const FeedBatch& batch);
   void publish_messages(const FeedItem& item, const FeedBatch& batch);
   void lose_item(const FeedItem& item, FeedBatch batch);
+  void forget_earlier_updates();
+  void state_announced_loss(const FeedItem& item);
   void poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns);
   void load_snapshot(std::uint32_t run_index, std::uint64_t next_sequence);
   void forget_feed() {
@@ -81,6 +87,8 @@ class FeedHandler {
   std::int64_t reset_ns_ = 0;
   std::int64_t last_poll_ns_ = 0;
   bool is_withholding_ = false;
+  bool has_announced_loss_ = false;
+  std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;
   FeedEncoder feed_encoder_{{"feed"}, kMaxBytesPerSend};  // A batch is one datagram.

@@ -29,7 +29,7 @@ class FeedLine {
   void deliver_items(std::int64_t now_ns);
 
   // Null unless the publisher runs.
-  [[nodiscard]] const FeedHandler* get_handler() const { return handler_.get(); }
+  [[nodiscard]] FeedHandler* get_handler() const { return handler_.get(); }
 
   // These apply to every link.
   std::int64_t base_delay_ns = 0;

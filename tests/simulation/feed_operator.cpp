@@ -68,8 +68,9 @@ void FeedOperator::reset_feed(World& world, std::uint32_t host_index) {
   world.write_log(fmt::format("host={} the operator resets the feed", host_index));
   host.reset_feed();
   world.truth.allows_feed_gaps = true;
-  // With a wrong wall clock and lost segments, a reader may have followed an earlier reset with this number.
-  if (!world.truth.generations.contains(host.get_position().feed_generation)) ++reset_count_;
+  // With a wrong wall clock and lost segments, it can be numbered below an earlier epoch, and may have to be repeated.
+  if (world.truth.epochs.empty() || host.get_position().feed_generation > world.truth.epochs.rbegin()->first.counter)
+    ++reset_count_;
   last_reset_ns_ = world.now_ns;
   reset_due_ns_.reset();
   suspend_until(world.now_ns + kResetEffectNs);

@@ -53,16 +53,29 @@ FeedItem FeedRun::take_item(std::int64_t clock_ns, std::int64_t now_ns) {
 void FeedRun::discard_messages() {
   next_item_.first_sequence = next_sequence_;
   next_item_.begin_index = get_size();
+  has_item_event_end_ = false;
 }
 
 std::uint64_t FeedRun::draw_sequence() {
   if (!kinds_.contains(FaultKind::kVariableMessages)) return next_sequence_++;
   const std::uint64_t last_sequence = next_sequence_ - 1;
-  const bool has_single_update = get_size() > next_item_.begin_index && entries_.back().sequence == last_sequence &&
-                                 !entries_.back().is_placeholder &&
-                                 (get_size() == 1 || entries_[get_size() - 2].sequence != last_sequence);
-  if (has_single_update && random_.draw_percent(50)) return last_sequence;
+  const bool is_long = kinds_.contains(FaultKind::kLongEvents);
+  const bool can_grow = get_size() > next_item_.begin_index && entries_.back().sequence == last_sequence &&
+                        !entries_.back().is_placeholder &&
+                        (is_long || get_size() == 1 || entries_[get_size() - 2].sequence != last_sequence);
+  if (can_grow && random_.draw_percent(is_long ? 95 : 50)) return last_sequence;
   return next_sequence_++;
+}
+
+// A publisher can start at any item, and honors a missing flag only after it has seen one. A handler's snapshot must be
+// between two events.
+void FeedRun::draw_event_flag(FeedEntry& entry) {
+  if (!kinds_.contains(FaultKind::kLongEvents) || !entry.is_applicable || !is_defining_ ||
+      kinds_.contains_any({FaultKind::kVariableMessages, FaultKind::kHandlerSnapshots, FaultKind::kPartialSnapshots})) {
+    return;
+  }
+  if (has_item_event_end_ && random_.draw_percent(80)) entry.update.flags &= ~kEndOfEventFlag;
+  has_item_event_end_ = has_item_event_end_ || entry.update.kind <= UpdateKind::kTrade;
 }
 
 void FeedRun::append_entry(FeedEntry entry, const TrueState& state) {
@@ -72,6 +85,7 @@ void FeedRun::append_entry(FeedEntry entry, const TrueState& state) {
         entry.is_applicable ? state.optional_fields & ~get_restated_fields(entry.update.kind) : kAllFields;
   }
   entry.sequence = draw_sequence();
+  draw_event_flag(entry);
   entries_.push_back(entry);
 }
 

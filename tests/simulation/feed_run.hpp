@@ -147,6 +147,7 @@ class FeedRun {
   // Applies a random quote, trade or status to `state`.
   [[nodiscard]] Update draw_market_update(std::uint32_t instrument_id, TrueState& state);
   [[nodiscard]] std::uint64_t draw_sequence();
+  void draw_event_flag(FeedEntry& entry);
   void append_entry(FeedEntry entry, const TrueState& state);
   void define_symbol(std::uint32_t symbol_index, TrueState state);
   void move_symbol(std::uint32_t symbol_index);
@@ -165,6 +166,7 @@ class FeedRun {
   std::uint32_t refresh_index_ = 0;
   std::optional<std::uint32_t> suspended_symbol_index_;
   bool is_defining_ = true;
+  bool has_item_event_end_ = false;  // next_item_ has a quote or a trade with kEndOfEventFlag.
 };
 
 }  // namespace furlong::simulation

@@ -103,6 +103,45 @@ TEST_F(LateReset, NextResetStillVoidsTheState) {
   EXPECT_EQ(get_fresh_bid(), 103);
 }
 
+// Only the standby's segment still has a generation that the reader has followed.
+using RepeatedGeneration = ScriptedClusterFixture;
+
+TEST_F(RepeatedGeneration, TakesNoPriceBackWithinOneSegment) {
+  open_session();
+  hosts_[kPrimary]->reset_feed();
+  send_openings_for(500 * kMillisecondNs, 101);
+  crash_host(kStandby);
+  for (const std::uint32_t index : {kPrimary, 2U}) {
+    hosts_[index]->crash_writer(now_ns_ + kMillisecondNs);
+    hosts_[index]->crash_server(now_ns_ + kMillisecondNs);
+    hosts_[index]->wipe_segment();
+  }
+  send_openings_for(kSecondNs, 102);
+  ASSERT_EQ(get_fresh_bid(), 102);
+  ASSERT_EQ(hosts_.back()->get_position().feed_generation, 0U);
+
+  // The standby returns cut off, on a line that is 10 messages late.
+  drop_datagrams(1U << kStandby, ~(1U << kStandby), 600 * kMillisecondNs);
+  drop_datagrams(~(1U << kStandby), 1U << kStandby, 600 * kMillisecondNs);
+  hosts_[kStandby]->crash_writer(now_ns_);
+  hosts_[kStandby]->crash_server(now_ns_);
+  const std::uint64_t first_sequence = next_sequence_;
+  std::int64_t last_bid = 0;
+  for (std::int64_t count = 0; count < 1000; ++count, run_for(kMillisecondNs)) {
+    send_message(make_opening(1000 + count), 1U << kPrimary);
+    if (count >= 10) {
+      publish_to_hosts(FeedMessage{kWallOriginNs, first_sequence + count - 10,
+                                   kWallOriginNs + now_ns_ - 10 * kMillisecondNs, 0, make_opening(990 + count)},
+                       1U << kStandby);
+    }
+    if (get_fresh_bid() == 0) continue;
+    ASSERT_GE(get_fresh_bid(), last_bid);
+    last_bid = get_fresh_bid();
+  }
+  EXPECT_NE(hosts_.back()->get_position().feed_generation, 0U);
+  EXPECT_GT(get_fresh_bid(), 1900);
+}
+
 // The faster feed line fails before the primary learns of the reset, which the local reader has never seen.
 class LateResetWithASlowLine : public LateReset {
  protected:

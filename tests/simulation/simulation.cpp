@@ -220,9 +220,12 @@ void run_constant_faults(World& world) {
   world.feed_operator.suspend_until(end_ns + kSettlingNs);
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
+  const FeedCoverage earlier_coverage = world.hosts.back()->get_position().coverage;
   // A fault may act one step before its end, and the last step can overshoot by one and a half.
   world.run_for(end_ns - 3 * World::kMeanStepNs - world.now_ns);
-  if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > 1) {
+  // A late standby supplies a more complete table in one epoch, which a timely publisher then continues.
+  const std::size_t max_count = world.hosts.back()->get_position().coverage < earlier_coverage ? 2 : 1;
+  if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > max_count) {
     world.truth.report_liveness_violation(
         fmt::format("P5: epochs keep changing under constant faults: epoch_count={}", count));
   }
@@ -306,6 +309,18 @@ void check_completeness(World& world, ReaderChecker& reader) {
   if (!world.kinds.contains(kNoRefresh)) reader.check_completeness(0, "P7: a refreshed field is invalid");
 }
 
+// Once every handler has stated a loss, no table from before all of those statements may remain.
+void check_stated_losses(const World& world) {
+  const StreamPosition& stream = world.hosts.back()->get_position();
+  const auto follows_gap = [&](const FeedLine& line) {
+    const auto position = line.get_handler() != nullptr ? line.get_handler()->get_stated_position() : std::nullopt;
+    return position && position->session_id == stream.feed_session_id &&
+           position->next_sequence > stream.coverage.complete_from;
+  };
+  if (std::ranges::all_of(world.feed_lines, follows_gap))
+    throw std::runtime_error("P7: a loss that every handler has stated is no feed gap");
+}
+
 void check_recovery(World& world, Outcome& outcome) {
   Truth& truth = world.truth;
   // Otherwise a quiet moment makes readers stale.
@@ -314,6 +329,7 @@ void check_recovery(World& world, Outcome& outcome) {
     truth.report_liveness_violation("P4: not live 1 s after the faults" + world.describe_readers());
     return;
   }
+  check_stated_losses(world);
   for (const auto& reader : world.readers) check_completeness(world, *reader);
   // The fallback to a full snapshot would otherwise hide a wrong difference.
   for (const auto& host : world.hosts) {
@@ -346,7 +362,7 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   Random random(~seed);
   const std::int64_t percent = random.choose({10, 25, 50});
   FaultKinds kinds;
-  for (std::size_t index = 0; index < kFaultKindNames.size(); ++index) {
+  for (std::size_t index = 0; index < static_cast<std::size_t>(kLongEvents); ++index) {
     const auto kind = static_cast<FaultKind>(index);
     const bool is_rare = FaultKinds{kConstantFaults,  kCleanFailovers,   kUnsequencedFeed, kDeclaredClock,
                                     kAgesFromArrival, kSourceClockSteps, kWallClockSteps}
@@ -356,6 +372,7 @@ FaultKinds draw_fault_kinds(std::uint64_t seed, FaultKinds excluded) {
   const bool is_udp = random.draw_percent(45) && !excluded.contains(kUdpFeed);
   kinds.erase(is_udp ? kLinkedKinds : kUdpKinds);
   if (is_udp) kinds.insert(kUdpFeed);
+  if (random.draw_percent(percent)) kinds.insert(kLongEvents);  // Last, so that each seed keeps its other kinds.
   kinds.erase(excluded);
   return kinds;
 }
@@ -376,6 +393,9 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
   world.is_traced = is_traced;
   draw_feed_paths(world);
   draw_clocks(world);
+  // An unsequenced takeover needs two feed times, which a rare feed's messages alone may not give within P5's deadline.
+  if (is_failover_run && kinds.contains(kUnsequencedFeed) && kinds.contains(kRareHeartbeats))
+    world.feed.are_heartbeats_untimed = false;
   log_topology(world);
   plant_bug(world, bug);
   Outcome outcome;

@@ -14,15 +14,31 @@ class StatedLoss : public ScriptedClusterFixture, public testing::WithParamInter
 };
 INSTANTIATE_TEST_SUITE_P(EitherHandler, StatedLoss, testing::Values(0U, 1U));
 
-TEST_P(StatedLoss, IsSuppliedByTheOtherHandler) {
+TEST_P(StatedLoss, BeforeAJumpIsSuppliedByTheOtherHandler) {
   open_session();
   hosts_[GetParam()]->report_feed_loss();
   send_message({make_trade(0, 1, {101, 30})}, 1U << get_other_index());
   send_updates_for(300 * kMillisecondNs, make_bid(102));
   EXPECT_EQ(get_fresh_bid(), 102);
   EXPECT_EQ(subscriber_->get_fresh_volume({0}), 30U);
-  EXPECT_EQ(reader_.gap_count, 0U);
+  EXPECT_EQ(reader_.gap_count != 0, GetParam() == kPrimary);
   EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), GetParam() == kPrimary ? 1U : 0U);
+  EXPECT_TRUE(get_publisher(GetParam()).is_ready());
+}
+
+TEST_P(StatedLoss, OfBothHandlersSomeMessagesApartIsAFeedGap) {
+  for (const std::int64_t skew_ns : {10 * kMillisecondNs, 300 * kMillisecondNs}) {
+    send_openings_for(500 * kMillisecondNs, 100);
+    ASSERT_EQ(get_fresh_bid(), 100);
+    const Update other_quote = make_quote(1, 1, {50, 51, 1, 1});
+    hosts_[GetParam()]->report_feed_loss();
+    send_updates_for(skew_ns, other_quote);
+    hosts_[get_other_index()]->report_feed_loss();
+    send_updates_for(kMillisecondNs, other_quote);
+    for (int count = 0; count < 1000; ++count, send_updates_for(kMillisecondNs, other_quote))
+      ASSERT_EQ(get_fresh_bid(), 0) << "skew_ns=" << skew_ns << " count=" << count;
+    EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+  }
 }
 
 TEST_P(StatedLoss, OfAHandlerThatThenCrashesCostsNoField) {
@@ -32,7 +48,6 @@ TEST_P(StatedLoss, OfAHandlerThatThenCrashesCostsNoField) {
   crash_host(GetParam());
   send_updates_for(300 * kMillisecondNs, make_bid(102));
   EXPECT_EQ(get_fresh_bid(), 102);
-  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 TEST_P(StatedLoss, IsAFeedGapIfTheOtherHandlerCrashesBeforeItSuppliesIt) {
@@ -125,7 +140,6 @@ TEST_F(ThreeHandlers, LossOfTheSlowestKeepsTheValuesOfOneWithoutIt) {
   send_heartbeats_for(kSecondNs);
   EXPECT_EQ(get_fresh_bid(), 101);
   EXPECT_EQ(subscriber_->get_fresh_volume({0}), 200U);
-  EXPECT_EQ(reader_.gap_count, 0U);
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   table_.reset(position.session_id, first_sequence_);
   retained_.restart(position.next_sequence);
   table_index_ = retained_.get_indexes().end;
-  refusal_sequence_ = 0;
+  refusal_sequence_ = stated_sequence_ = 0;
   comparator_ = {};
   own_install_position_.reset();
   has_copied_stream_ = false;
@@ -173,16 +173,25 @@ bool StandbyState::is_segment_verified() const noexcept {
   return has_same_ids && (own.begin == 1 || own.begin < segment.get_feed_position().next_sequence);
 }
 
+// A snapshot at that sequence can precede the loss, unless its own handler has one there too.
+bool StandbyState::has_segment_stated_loss() const noexcept {
+  const FeedCoverage& coverage = writer_.get_state().coverage;
+  if (stated_sequence_ == 0 || coverage.complete_from != stated_sequence_)
+    return coverage.complete_from >= stated_sequence_;
+  return coverage.lacks_snapshot != 0 || coverage == get_table_coverage();
+}
+
 FeedCoverage StandbyState::get_coverage() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t min_sequence = std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
-  const bool can_be_copied = is_segment_verified() && segment.get_feed_position().next_sequence >= min_sequence;
+  const bool can_be_copied =
+      is_segment_verified() && has_segment_stated_loss() && segment.get_feed_position().next_sequence >= min_sequence;
   return can_be_copied ? std::min(get_table_coverage(), segment.coverage) : get_table_coverage();
 }
 
 std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (get_table_coverage() < segment.coverage || !is_segment_verified() ||
+  if (get_table_coverage() < segment.coverage || !is_segment_verified() || !has_segment_stated_loss() ||
       segment.get_feed_position().next_sequence <= refusal_sequence_ ||
       (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence)) {
     return std::nullopt;

@@ -40,6 +40,8 @@ class StandbyState {
   }
   // It also ends the retained feed.
   void apply_gap(std::uint64_t next_sequence) noexcept;
+  // No table that vouches for an update from before that message may replace its own. 0 ends this.
+  void set_stated_sequence(std::uint64_t sequence) noexcept { stated_sequence_ = sequence; }
   // `updates` are not validated, and are exact before the message next_sequence.
   void load_snapshot(std::uint64_t next_sequence, std::span<const Update> updates) noexcept;
   // For a publisher that stops writing: the segment's table is its own state.
@@ -92,6 +94,7 @@ class StandbyState {
   }
   // The first retained update that the segment lacks, if they continue it and its table is at least as complete.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept;
+  [[nodiscard]] bool has_segment_stated_loss() const noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   // A matching update proves only that its own instrument has the same id.
   [[nodiscard]] bool has_skipped_symbols() const noexcept {
@@ -113,6 +116,7 @@ class StandbyState {
   std::uint64_t generation_ = 0;
   // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
   std::uint64_t refusal_sequence_ = 0;
+  std::uint64_t stated_sequence_ = 0;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.
 };

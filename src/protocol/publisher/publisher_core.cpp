@@ -65,10 +65,13 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  if (role_ == Role::kHoldingGap && held_gaps_.size() == kMaxHeldGapCount) release_held_gap();
+  standby_.set_stated_sequence(admission_.get_stated_sequence());
+  const bool is_stated = admission_.get_stated_sequence() == next_sequence;  // Its prices may be wrong already.
+  if (role_ == Role::kHoldingGap && (is_stated || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
   if (role_ == Role::kActive) {
     // A new session's empty table must not outlast this call, since any earlier state could replace it.
-    if (is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns)) return write_gap(next_sequence);
+    if (is_stated || is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns))
+      return write_gap(next_sequence);
     standby_.restart_from_segment();
   }
   standby_.apply_gap(next_sequence);

@@ -279,6 +279,8 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   has_stated_loss_ = true;
+  if (stated_sequence_ != position_.next_sequence)
+    previous_stated_sequence_ = std::exchange(stated_sequence_, position_.next_sequence);
   // Unsequenced heartbeats may precede a sequenced session.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_)))
     has_pending_loss_ = true;
@@ -366,12 +368,14 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
+    // A loss that was stated directly before a jump is that jump, which another publisher can supply.
+    if (stated_sequence_ == position_.next_sequence) stated_sequence_ = previous_stated_sequence_;
     position_ = first;
     sink_.apply_gap(first.next_sequence, now_ns);
   }
   if (first.session_id == refused_session_id_ || (has_pending_loss_ && !is_private)) [[unlikely]] {
     refused_session_id_ = 0;
-    has_pending_loss_ = false;
+    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) stated_sequence_ = 1;
     report_refusal(first.session_id, now_ns);
   }
   return PublishResult::kAccepted;
@@ -382,6 +386,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   held_jump_.clear();
   has_snapshot_start_ = has_conflict_ = has_event_flags_ = false;
   oldest_ = newest_ = {};
+  stated_sequence_ = previous_stated_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
   times_ = {};
   sink_.start_session(now_ns);
@@ -405,10 +410,12 @@ bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const n
 // `call` has a feed time, unless it counts from its arrival.
 inline void FeedAdmission::measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept {
   const std::int64_t arrival_ns = std::min(call.arrival_time_ns, now_ns);
-  const std::int64_t origin_ns = counts_from_arrival(call.session_start_ns)
-                                     ? arrival_ns
-                                     : std::min(arrival_ns, source_clock_.get_earliest_arrival_ns(
-                                                                position_.session_id, call.feed_time_ns, now_ns));
+  std::int64_t origin_ns = counts_from_arrival(call.session_start_ns)
+                               ? arrival_ns
+                               : std::min(arrival_ns, source_clock_.get_earliest_arrival_ns(position_.session_id,
+                                                                                            call.feed_time_ns, now_ns));
+  // After a reset, only a state that is later than everything before the reset is fresh.
+  if (origin_ns < reset_ns_ && !counts_from_arrival(call.session_start_ns)) origin_ns = kUnboundedOriginNs;
   // A message is no older than its predecessor.
   times_ = {std::max(times_.arrival_ns, arrival_ns), std::max(times_.origin_ns, origin_ns)};
   excess_delay_ns_ = std::max<std::int64_t>(arrival_ns - times_.origin_ns, 0);

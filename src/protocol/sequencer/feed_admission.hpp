@@ -46,6 +46,8 @@ class FeedAdmission {
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
   [[nodiscard]] StateVersion get_version() const noexcept { return {generation_, position_}; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
+  // The position of the session's last report_loss that no jump explains, or 0. Every publisher may lack those updates.
+  [[nodiscard]] std::uint64_t get_stated_sequence() const noexcept { return stated_sequence_; }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The number of calls that have stated the time of the state.
   [[nodiscard]] std::uint64_t get_timed_call_count() const noexcept { return timed_call_count_; }
@@ -111,6 +113,8 @@ class FeedAdmission {
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
+  std::uint64_t stated_sequence_ = 0;
+  std::uint64_t previous_stated_sequence_ = 0;
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
