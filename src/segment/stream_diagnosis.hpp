@@ -17,10 +17,12 @@ namespace furlong {
                                    static_cast<std::uint64_t>(state.clock_bound.offset_ns));
 }
 
+inline constexpr std::int64_t kDiagnosisMarginNs = 20 * kMillisecondNs;
+
 // Data of this age has been missing for long enough that a running writer has set the flag of its cause: a publisher
 // has noticed a silent feed, and a receiver has asked the other hosts.
 [[nodiscard]] inline std::int64_t get_diagnosis_age_ns(std::int64_t stream_max_age_ns) noexcept {
-  return std::clamp(stream_max_age_ns, 80 * kMillisecondNs, -kNoTimeNs) + 20 * kMillisecondNs;
+  return std::clamp(stream_max_age_ns, 80 * kMillisecondNs, -kNoTimeNs) + kDiagnosisMarginNs;
 }
 
 // Why `head`, which is not fresh, is not newer. kNoData if its flags do not say yet.
@@ -35,7 +37,10 @@ namespace furlong {
   if (has_flag(kFeedLateFlag)) return StaleReason::kFeedLate;
   if (has_flag(kInLossFlag) && !has_flag(kOriginFlag)) return StaleReason::kPacketLoss;
   if (!head.clock_bound.is_known()) return StaleReason::kNoClockBound;
-  const bool is_overdue = get_age_ns(head, now_ns) > get_diagnosis_age_ns(stream_max_age_ns);
+  // The publisher's own host has no other host to ask.
+  const std::int64_t overdue_age_ns =
+      has_flag(kOriginFlag) ? stream_max_age_ns + kDiagnosisMarginNs : get_diagnosis_age_ns(stream_max_age_ns);
+  const bool is_overdue = get_age_ns(head, now_ns) > overdue_age_ns;
   return is_overdue && has_flag(kOriginFlag | kLiveSilentFlag) ? StaleReason::kPublisher : StaleReason::kNoData;
 }
 
