@@ -90,7 +90,12 @@ A second format for multicast would have to pay for itself in latency. Four alte
 | `deployed`, remote p99 | 220 (218-241) | 240 (225-279) |
 | `deployed`, worst remote p99.9 | 1,020 (627-1,947) | 778 (681-1,069) |
 
+In three more pairs, `max-rate-multicast` with steps of 2 s held 23.3M updates/s (23.3-23.8) before and 23.3M (21.8-27.1) after. Its `live_bytes_per_update` fell from 25.2 to 8.5, and that of `deployed`,
+which has an opening, a refresh cycle and small batches, from 25.6 to 10.9.
+
 Every pair of ranges overlaps, so the 24-byte records were deleted. Commit da0d0f7 has them. The live feed keeps a type with 40-byte updates, because firms write its senders.
 
 In `stage_bench`, without the kernel or a key, the sender takes 10.5 ns an update (10.5-14.6) instead of 9.2 (7.2-9.6), and the receiver's ranges overlap. If no update is compact, the sender takes 24 instead of 14
 and the receiver 29 instead of 23, for 31 bytes instead of 50.
+
+In `feed_receive_bench`, with its system calls and without a key, the live feed's receiver takes 7.3 ns an update (7.1-7.3) instead of 6.9 (6.3-7.2) for sends of 1,500. For sends of 1 and 35 the ranges overlap.

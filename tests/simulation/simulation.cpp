@@ -7,6 +7,7 @@
 #include "simulation/clean_failovers.hpp"
 #include "simulation/faults.hpp"
 #include "simulation/feed_faults.hpp"
+#include "support/message_edits.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -385,6 +386,7 @@ Outcome run_simulation(std::uint64_t seed, FaultKinds kinds, PlantedBug bug, boo
       (seed % 4 == 0 || has_clean_failovers) && !has_constant_faults && !kinds.contains_any({kWallClockSteps, kReplay});
   Random random(seed);
   ClusterConfig config = draw_config(random, is_failover_run, kinds);
+  if (seed % 3 == 0) config.keys = make_test_keys(config.stream);
   if (bug == PlantedBug::kShortRetention) config.retained_feed_updates = 16;
   // A restarted standby with other ids or its own session cannot get its state from the stream.
   World world(random, std::move(config), !is_failover_run || kinds.contains_any({kDifferentIds, kUnsequencedFeed}),
