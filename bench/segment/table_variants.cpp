@@ -8,8 +8,8 @@
 #include "common/cpu.hpp"
 #include "core/spin.hpp"
 #include "os/huge_page_allocator.hpp"
+#include "segment/record.hpp"
 #include "segment/state/change_log.hpp"
-#include "segment/stream_state.hpp"
 #include "segment/traffic.hpp"
 
 namespace furlong::bench {

@@ -3,8 +3,9 @@
 #include <atomic>
 #include <cstdint>
 
+#include "core/no_time.hpp"
+#include "furlong/instrument_state.hpp"
 #include "protocol/cluster_config.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "furlong/clock.hpp"
-#include "segment/stream_state.hpp"
+#include "segment/clock_bound.hpp"
 
 namespace furlong {
 

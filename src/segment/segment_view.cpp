@@ -88,13 +88,13 @@ std::optional<FeedPosition> SegmentView::find_feed_position(std::uint64_t ring_p
       result.next_sequence = record.update.feed_gap.first_missing_sequence;
       break;
     }
-    if (!is_control(record.update.kind)) advance += get_feed_advance(record.update.reserved);
+    if (!is_control(record.update.kind) && !continues_message(record.update)) ++advance;
   }
   result = {result.session_id, result.next_sequence - advance};
   for (; ring_position != last.install_ring_position; --ring_position) {
     if (!read_record(ring_position - 1, record)) return result;
     if (is_control(record.update.kind)) continue;
-    if (!is_partial_step(record.update.reserved)) return result;
+    if (!continues_message(record.update)) return result;
     ++result.partial_update_count;
   }
   result.partial_update_count += last.install_partial_count;

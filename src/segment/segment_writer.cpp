@@ -165,7 +165,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   if (get_former_symbols().size() != state_.former_symbol_count) store_former_symbols(state_.former_symbol_count);
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
-  resolution.update.reserved = update.reserved;
+  set_feed_step(resolution.update, get_feed_step(update));
   ring_writer_.append_record(resolution.update, state_.next_sequence, origin_time_ns, kBroadcastKey);
   state_.advance(ring_writer_.get_staged_record(position));
   // A reader cannot replay across a change of symbol, so its next snapshot must start after it.

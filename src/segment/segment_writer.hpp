@@ -81,27 +81,27 @@ class SegmentWriter : public SegmentView {
 
   // The functions below need a table. Readers that follow the ring see a record at once.
 
-  // Gives each update, which the caller has validated, the next sequence. Its reserved field is its feed step.
+  // Gives each update, which the caller has validated, the next sequence. Each has its feed step.
   void append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept;
   // The same for updates with an origin time each. get_update(index) returns a struct like TimedUpdate,
   // whose update should not be a fresh copy: see pack_record.
   template <typename GetUpdate>
   void append_updates(std::uint64_t update_count, GetUpdate get_update) noexcept {
-    std::uint64_t index = 0;
-    while (index != update_count) {
-      // A single update is not worth a run's set-up.
+    for (std::uint64_t index = 0; index != update_count;) {
+      const auto& timed = get_update(index);
       const std::uint64_t max_count = std::min(update_count - index, ring_writer_.get_max_run_size());
+      const auto get_run_update = [=](std::uint64_t offset) -> decltype(auto) { return get_update(index + offset); };
       std::uint64_t count = 0;
-      if (max_count > 1) {
-        count = call_with_widest_vectors([&](auto width) { return append_run<width>(index, max_count, get_update); });
-        index += count;
+      if (max_count > 1 && is_plain(timed.update.kind)) {  // A single update is not worth a run's set-up.
+        count =
+            call_with_widest_vectors([&](auto width) { return append_run<width, false>(max_count, get_run_update); });
+      } else if (max_count > 1 && timed.update.kind == UpdateKind::kDefinition) {
+        count =
+            call_with_widest_vectors([&](auto width) { return append_run<width, true>(max_count, get_run_update); });
       }
-      if (count != max_count) {
-        const auto& timed = get_update(index++);
-        append_record(timed.update, timed.origin_time_ns);
-      } else if (ring_writer_.is_batch_full()) {
-        commit();
-      }
+      if (count == 0) append_record(timed.update, timed.origin_time_ns);
+      if (ring_writer_.is_batch_full()) commit();
+      index += std::max<std::uint64_t>(count, 1);
     }
   }
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -133,50 +133,46 @@ class SegmentWriter : public SegmentView {
   static constexpr std::uint64_t kMaxTableLag = 64;
   static_assert(kMaxTableLag <= RingWriter::kMaxLag);
 
-  // Appends up to max_count updates, and stops at one that is not plain, a repeated definition or a new listing.
-  // Returns their number.
-  template <std::size_t Width, typename GetUpdate>
-  std::uint64_t append_run(std::uint64_t first_index, std::uint64_t max_count, GetUpdate get_update) noexcept {
+  // Appends up to max_count updates, and returns their number. It stops at one that is not a plain update of a known id
+  // or, with TakesDefinitions, a repeated definition or a new listing. Without them, the loop fits the registers.
+  template <std::size_t Width, bool TakesDefinitions, typename GetUpdate>
+  std::uint64_t append_run(std::uint64_t max_count, GetUpdate get_update) noexcept {
     // Local copies stay in registers across the stores.
     const TableWriter::Prefetcher table = table_writer_.get_prefetcher();
-    const std::uint64_t first_sequence = state_.next_sequence;
-    std::uint64_t instrument_count = state_.instrument_count;
+    auto instrument_count = static_cast<std::uint32_t>(state_.instrument_count);
+    std::uint64_t partial_count = 0;
     std::uint64_t prefetch_count = 0;
-    const auto get_run_update = [&](std::uint64_t index) -> decltype(auto) { return get_update(first_index + index); };
     // Definitions come in runs, and the lookup of each one's symbol is a cache miss.
     const auto prefetch_definitions = [&](std::uint64_t index) {
       const std::uint64_t end_count = std::min(max_count, index + kSymbolPrefetchDistance);
       for (prefetch_count = std::max(prefetch_count, index); prefetch_count < end_count; ++prefetch_count) {
-        const auto& later = get_run_update(prefetch_count);
+        const auto& later = get_update(prefetch_count);
         if (later.update.kind != UpdateKind::kDefinition) continue;
         if (later.update.instrument_id >= instrument_count) directory_.prefetch_symbol(later.update.symbol);
         table.prefetch_row(later.update.instrument_id, UpdateKind::kDefinition);
       }
     };
     const auto get_key = [&](std::uint64_t index, const Update& update) {
-      std::uint32_t key = update.instrument_id + 1;
-      if (is_plain(update.kind) && update.instrument_id < instrument_count) [[likely]] {
-        table.prefetch_row(update.instrument_id, update.kind);
+      const std::uint32_t instrument_id = update.instrument_id;
+      std::uint32_t key = instrument_id + 1;
+      if (is_plain(update.kind) && instrument_id < instrument_count) [[likely]] {
+        table.prefetch_row(instrument_id, update.kind);
       } else {
-        if (update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
+        if (!TakesDefinitions || update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
         prefetch_definitions(index);
         if (!is_repeated_definition(update)) {
-          if (update.instrument_id != instrument_count || !directory_.try_add_listing(update))
-            return RingWriter::kEndOfRun;
+          if (instrument_id != instrument_count || !directory_.try_add_listing(update)) return RingWriter::kEndOfRun;
           state_.instrument_count = ++instrument_count;
           next_checkpoint_position_ = 0;
           key = kBroadcastKey;
         }
       }
-      state_.apply_feed_step(update.reserved, first_sequence + index);
-      state_.apply_event_step(update, first_sequence + index);
+      partial_count += continues_message(update) ? 1 : 0;
       return key;
     };
-    const std::uint64_t count = ring_writer_.append_run<Width>(max_count, first_sequence, get_run_update, get_key);
-    if (count == 0) return 0;
-    const std::uint64_t last_position = ring_writer_.get_position() - 1;
-    state_.skip_plain(last_position, first_sequence + count - 1,
-                      ring_writer_.get_staged_record(last_position).origin_time_ns);
+    const std::uint64_t position = state_.ring_position;
+    const std::uint64_t count = ring_writer_.append_run<Width>(max_count, state_.next_sequence, get_update, get_key);
+    if (count != 0) state_.advance_run(ring_writer_.get_staged_records(position, position + count), partial_count);
     return count;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -187,7 +183,7 @@ class SegmentWriter : public SegmentView {
       ring_writer_.append_record(update, sequence, origin_time_ns, update.instrument_id + 1);
       table_writer_.get_prefetcher().prefetch_row(update.instrument_id, update.kind);
       state_.skip_plain(position, sequence, origin_time_ns);
-      state_.apply_feed_step(update.reserved, sequence);
+      state_.apply_feed_step(get_feed_step(update), sequence);
       state_.apply_event_step(update, sequence);
     } else {
       append_unindexed_record(update, origin_time_ns);

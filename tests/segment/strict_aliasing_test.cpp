@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "segment/record.hpp"
 #include "segment/seqlock.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 namespace {

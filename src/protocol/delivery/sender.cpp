@@ -242,11 +242,9 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
         [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
     count = encoder_.add_updates(std::span(records_).first(count));
     if (count == 0) return;
-    for (const Record& record : std::span(records_).first(count)) {
-      state_->apply_feed_step(record.update.reserved, record.sequence);
-    }
-    const Record& last = records_[count - 1];
-    state_->skip_plain(state_->ring_position + count - 1, last.sequence, last.origin_time_ns);
+    const std::span<const RecordLine> run = std::span(records_).first(count);
+    state_->advance_run(
+        run, std::ranges::count_if(run, [](const Record& record) { return continues_message(record.update); }));
     has_new_heartbeat_ = false;
   }
 }

@@ -15,7 +15,7 @@ class RetainedFeed {
   // A store that misses the cache holds up the feed handler's own stores.
   static constexpr std::uint64_t kPrefetchDistance = 32;
 
-  // Its update's reserved field is its UpdateRun::Numbering.
+  // Its update's feed step is its UpdateRun::Numbering.
   struct Entry : TimedUpdate {
     std::uint64_t feed_sequence = 0;
   };
@@ -38,7 +38,7 @@ class RetainedFeed {
       __builtin_prefetch(&entries[(index + kPrefetchDistance) & mask], 1);
       Entry& entry = entries[index++ & mask];
       entry.update = update;
-      entry.update.reserved = static_cast<std::uint16_t>(run.numbering);
+      set_feed_step(entry.update, static_cast<std::uint16_t>(run.numbering));
       entry.origin_time_ns = origin_time_ns;
       entry.feed_sequence = sequence;
       sequence += increment;
@@ -77,7 +77,7 @@ class RetainedFeed {
       index = get_indexes().begin + (std::ranges::partition_point(indexes, is_before) - indexes.begin());
     }
     for (const std::uint64_t end = index + position.partial_update_count; index != end; ++index) {
-      if (index == end_index_ || get_entry(index).update.reserved == 0) return std::nullopt;
+      if (index == end_index_ || !continues_message(get_entry(index).update)) return std::nullopt;
     }
     return index;
   }

@@ -97,7 +97,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       awaited_record_ = record;
       return;
     }
-    const bool is_partial = is_partial_step(update.reserved);
+    const bool is_partial = continues_message(update);
     const std::uint64_t earlier_count = position_.partial_update_count;
     if (index == kNoIndex && sequence >= sequences.begin) [[unlikely]] {
       index = feed.find_index({0, sequence, earlier_count}).value_or(kNoIndex);
@@ -108,7 +108,7 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
     if (index != end_index && feed.get_entry(index).feed_sequence == sequence) [[likely]] {
       const Update& own = feed.get_entry(index++).update;
       const bool is_same = has_same_content(update, own);
-      is_diverged_ = !is_same || is_partial != (own.reserved != 0);
+      is_diverged_ = !is_same || is_partial != continues_message(own);
       ++matched_end_;
       if (own.kind == UpdateKind::kInvalidation) continue;
       if (is_same) match_sequence_ = std::min(match_sequence_, record.sequence);
@@ -118,7 +118,8 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
       const auto matches = [&feed, index, sequence](std::uint64_t offset, const Update& next) {
         const RetainedFeed::Entry& entry = feed.get_entry(index + offset);
         __builtin_prefetch(&entry + RetainedFeed::kPrefetchDistance);
-        return entry.feed_sequence == sequence + 1 + offset && next.reserved == 0 && is_identical(entry.update, next);
+        return entry.feed_sequence == sequence + 1 + offset && !continues_message(next) &&
+               is_identical(entry.update, next);
       };
       const auto count = is_partial ? 0 : writer.count_matching_records(ring_position_ + 1, end_index - index, matches);
       index += count;

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "segment/stream_state.hpp"
+#include "core/no_time.hpp"
 
 namespace furlong {
 

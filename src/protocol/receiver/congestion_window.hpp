@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "segment/stream_state.hpp"
+#include "core/no_time.hpp"
 
 namespace furlong {
 

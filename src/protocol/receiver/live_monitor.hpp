@@ -2,7 +2,8 @@
 
 #include <utility>
 
-#include "segment/stream_state.hpp"
+#include "core/no_time.hpp"
+#include "segment/stream_flags.hpp"
 #include "wire/wire.hpp"
 
 namespace furlong {

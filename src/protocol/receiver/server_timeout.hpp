@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "core/no_time.hpp"
 #include "furlong/clock.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 

@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
+#include "core/no_time.hpp"
 #include "furlong/clock.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 

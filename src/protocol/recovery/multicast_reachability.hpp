@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
+#include "core/no_time.hpp"
 #include "furlong/clock.hpp"
-#include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
 
 namespace furlong {

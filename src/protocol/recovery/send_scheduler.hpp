@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/no_time.hpp"
 #include "protocol/recovery/multicast_reachability.hpp"
-#include "segment/stream_state.hpp"
 #include "wire/range_set.hpp"
 
 namespace furlong {

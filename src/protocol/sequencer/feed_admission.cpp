@@ -20,13 +20,13 @@ constexpr std::int64_t kSnapshotJitterNs = 100 * kMillisecondNs;
 inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
   const std::uint32_t max_instruments = config.max_instruments;
   return std::ranges::all_of(updates, [&](const Update& update) {
-    // The kind minus that of a quote, with the reserved field above it.
+    // The kind minus that of a quote, with the feed step above it.
     const std::uint32_t kind_offset =
         (read_unaligned<std::uint32_t>(std::as_bytes(std::span(&update, 1)), offsetof(Update, kind)) & 0xFFFF'00FFU) -
         1;
     if (kind_offset <= 1 && update.instrument_id < max_instruments) [[likely]]
       return true;
-    return update.reserved == 0 && check_update(update, config) == PublishResult::kAccepted;
+    return !continues_message(update) && check_update(update, config) == PublishResult::kAccepted;
   });
 }
 

@@ -3,11 +3,12 @@
 #include <cstdint>
 #include <span>
 
-#include "segment/stream_state.hpp"
+#include "core/no_time.hpp"
+#include "segment/record.hpp"
 
 namespace furlong {
 
-// Valid updates whose reserved field is 0.
+// Valid updates whose feed step is kFinalStep.
 struct UpdateRun {
   // The values are feed steps.
   enum class Numbering : std::uint16_t {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "furlong/detail/feed_event.hpp"
 #include "furlong/feed_message.hpp"
 #include "protocol/cluster_config.hpp"
 #include "segment/invalid_update.hpp"
@@ -30,7 +31,7 @@ inline PublishResult check_updates(std::span<const Update> updates, const Cluste
   Update result = check_update(update, config) == PublishResult::kAccepted
                       ? update
                       : make_replacement(update, config.max_instruments);
-  result.reserved = 0;
+  detail::set_feed_step(result, detail::kFinalStep);
   // A replacement ends a feed event only if the original does.
   if (detail::continues_event({.kind = update.kind, .flags = update.flags})) result.flags &= ~kEndOfEventFlag;
   return result;

@@ -5,8 +5,8 @@
 #include <cstdint>
 
 #include "segment/checksum.hpp"
+#include "segment/record.hpp"
 #include "segment/seqlock.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 

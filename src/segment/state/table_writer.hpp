@@ -8,8 +8,8 @@
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/detail/user_values.hpp"
 #include "os/huge_page_allocator.hpp"
+#include "segment/record.hpp"
 #include "segment/state/change_log.hpp"
-#include "segment/stream_state.hpp"
 
 namespace furlong {
 
