@@ -24,6 +24,7 @@ std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& vi
   const bool accepts_lower_epoch = !segment_.is_real_time() || (stale_duration_ns >= kLowerEpochDelayNs &&
                                                                 is_segment_fresh(view, batch_.max_age_ns, now_ns));
   // It has also forgotten its feed position, so it can follow a publisher whose feed is late.
+  if (!has_new_segment_) segment_.prepare_snapshot(reader_.get_state());
   const bool is_behind = (has_new_segment_ || segment_.can_reset_repeat()) && segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {
     subscription_.follow_all_additions();

@@ -95,6 +95,19 @@ TEST_P(RemovedSegment, ResetBelowALostGenerationCountsAndThatOneDoesNotCountAgai
   EXPECT_EQ(install_session(1, 1001), Status::kLive);
 }
 
+TEST_P(RemovedSegment, RepeatedGenerationMayNotGoBehindWhatTheReaderHasReadSinceItsLastCheck) {
+  ASSERT_EQ(install_session(2, 50), Status::kLive);
+  replace_segment();
+  ASSERT_EQ(install_session(2, 0), Status::kLive);
+  for (int count = 0; count < 5; ++count) writer->get_writer().append_update(make_invalidation(0, 0, 0), test_time_ns);
+  writer->get_writer().commit();
+  log.drain(subscriber);
+  StreamPosition position{.epoch = {200}, .next_sequence = 12, .feed_generation = 50, .feed_session_id = 2};
+  EXPECT_NE(install_state(position), Status::kLive);
+  position.next_sequence = 14;
+  EXPECT_EQ(install_state(position), Status::kLive);
+}
+
 TEST_P(RemovedSegment, IsUnmappedBeforeItsSuccessorExists) {
   stop_writer();
   poll_later();

@@ -261,6 +261,7 @@ void FeedHandler::state_announced_loss(const FeedItem& item) {
   }
   has_announced_loss_ = false;
   stated_position_ = position;
+  progress_.try_emplace(item.run_index);
   context_.host.report_feed_loss();
   forget_earlier_updates();
 }
@@ -287,16 +288,17 @@ void FeedHandler::poll_snapshot_channel(const FeedItem& item, bool is_published,
   if (has_kind(FaultKind::kReusedSession)) {
     const FeedPosition end{static_cast<std::uint64_t>(item.session_start_ns), item.end_sequence};
     if (is_published && !item.is_heartbeat() && context_.host.get_publisher()->get_admission().get_position() == end)
-      load_snapshot(item.run_index, item.end_sequence);
+      load_snapshot(item, item.end_sequence);
     return;
   }
   const std::vector<FeedItem>& items = feed.get_run().get_sent_items();
   if (items.empty() || random.draw_percent(50))
-    return load_snapshot(item.run_index, is_published ? item.end_sequence : item.first_sequence);
-  load_snapshot(item.run_index, items.rbegin()[random.draw_index(std::min<std::size_t>(items.size(), 3))].end_sequence);
+    return load_snapshot(item, is_published ? item.end_sequence : item.first_sequence);
+  load_snapshot(item, items.rbegin()[random.draw_index(std::min<std::size_t>(items.size(), 3))].end_sequence);
 }
 
-void FeedHandler::load_snapshot(std::uint32_t run_index, std::uint64_t next_sequence) {
+void FeedHandler::load_snapshot(const FeedItem& item, std::uint64_t next_sequence) {
+  const std::uint32_t run_index = item.run_index;
   const FeedModel& feed = context_.truth.feed;
   const FeedRun& run = feed.get_run(run_index);
   const std::uint64_t index = run.find_index({0, next_sequence}).value_or(0);
@@ -308,6 +310,7 @@ void FeedHandler::load_snapshot(std::uint32_t run_index, std::uint64_t next_sequ
   if (context_.host.publish(FeedSnapshot{run.get_session_start_ns(), next_sequence, updates}) !=
       PublishResult::kAccepted)
     return;
+  context_.truth.ages.record_snapshot(context_.host_index, {run_index, index}, item.arrival_ns);
   progress_[run_index] = {next_sequence, index, std::max<std::uint64_t>(index, 1), next_sequence};
 }
 

@@ -64,7 +64,7 @@ class FeedHandler {
   void forget_earlier_updates();
   void state_announced_loss(const FeedItem& item);
   void poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns);
-  void load_snapshot(std::uint32_t run_index, std::uint64_t next_sequence);
+  void load_snapshot(const FeedItem& item, std::uint64_t next_sequence);
   void forget_feed() {
     progress_.clear();
     forgotten_until_ns_ = context_.host.read_time_ns();

@@ -120,7 +120,7 @@ TEST_F(RepeatedGeneration, TakesNoPriceBackWithinOneSegment) {
   ASSERT_EQ(get_fresh_bid(), 102);
   ASSERT_EQ(hosts_.back()->get_position().feed_generation, 0U);
 
-  // The standby returns cut off, on a line that is 10 messages late.
+  // The standby returns cut off, on a line that is 3 messages late.
   drop_datagrams(1U << kStandby, ~(1U << kStandby), 600 * kMillisecondNs);
   drop_datagrams(~(1U << kStandby), 1U << kStandby, 600 * kMillisecondNs);
   hosts_[kStandby]->crash_writer(now_ns_);
@@ -128,10 +128,10 @@ TEST_F(RepeatedGeneration, TakesNoPriceBackWithinOneSegment) {
   const std::uint64_t first_sequence = next_sequence_;
   std::int64_t last_bid = 0;
   for (std::int64_t count = 0; count < 1000; ++count, run_for(kMillisecondNs)) {
-    send_message(make_opening(1000 + count), 1U << kPrimary);
-    if (count >= 10) {
-      publish_to_hosts(FeedMessage{kWallOriginNs, first_sequence + count - 10,
-                                   kWallOriginNs + now_ns_ - 10 * kMillisecondNs, 0, make_opening(990 + count)},
+    send_message(make_opening(1000 + count), count == 100 ? 0 : 1U << kPrimary);  // The standby is the more complete.
+    if (count >= 3) {
+      publish_to_hosts(FeedMessage{kWallOriginNs, first_sequence + count - 3,
+                                   kWallOriginNs + now_ns_ - 3 * kMillisecondNs, 0, make_opening(997 + count)},
                        1U << kStandby);
     }
     if (get_fresh_bid() == 0) continue;

@@ -119,7 +119,7 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
     writer_.append_updates(run.updates, origin_time_ns);
   } else {
     for (Update update : run.updates) {
-      update.reserved = kPartialStep;
+      set_feed_step(update, kPartialStep);
       writer_.append_update(update, origin_time_ns);
     }
   }
@@ -330,7 +330,7 @@ void PublisherCore::follow_generation(std::int64_t now_ns) noexcept {
   const StateVersion own = admission_.get_version();
   if (highest_generation_ <= own.generation) [[likely]]
     return;
-  const bool is_later_state = is_replay_ || first_epoch_counter_ == 0 || first_epoch_counter_ >= highest_generation_;
+  const bool is_later_state = is_replay_ || first_epoch_counter_ == 0 || first_epoch_counter_ > highest_generation_;
   if (own.position.session_id != 0 && (!is_later_state || admission_.has_conflict()))
     return admission_.reset(highest_generation_, now_ns, true);
   // A standby stays in the generation of the stream that it can continue, whose publisher adopts the new one too.
@@ -429,7 +429,7 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
           .can_continue = standby_.find_continuation().has_value(),
           .is_feed_behind_segment = is_feed_behind_segment(),
           .is_lagging = feed_lag_.get_lag_ns(now_ns) > timeout_ns,
-          .can_supply_state = admission_.get_excess_delay_ns() <
+          .can_supply_state = times.arrival_ns - times.origin_ns <
                               std::max(context_.config.max_age_ns / 2, can_be_copied ? timeout_ns : 0)};
 }
 
