@@ -21,7 +21,7 @@ These were liveness issues, and now pass: `FutureState*` (both marks removed), `
 |---|---|
 | `ParallelSessions*` on volumes, statuses, other ids, quiet markets, handovers and reboots; `SoleUnsequencedPublisher` | `UnsequencedFeed.*`, `SlowUnsequencedStandby.*`, `OnlyPublisher.*` |
 | `ParallelSessions.RestartedReplayTakesNoQuoteBack` | `OnlyPublisher.OfAReplay*`: it plays nothing until a reset |
-| `StatedLoss.*`, `LossAtFirstSequence.*` | `StatedLoss.*`: the other handler supplies it, and it is a feed gap if none can. `GapUpdate.*` has the loss that every reader must get |
+| `StatedLoss.*`, `LossAtFirstSequence.*` | `StatedLoss.*`: a handler that has stated none supplies it, and it is a feed gap once all have. `GapUpdate.*` has the loss that every reader must get |
 | `RepeatedLoss.AtOneSequence*`, `RestatementFailover.TakeoverKeeps*`, `RestartedStandby.Keeps*`, `RestartedStandby*OtherIds`, `Restatements.OfALargeSnapshot*` | `HandlerSnapshot.*` |
 | `LateUntimedHeartbeat.DoesNotMake*` | `UntimedHeartbeat.*` |
 | `FeedOrder.ClockResetAfter*`, `NoFeedDelay.*` | `FeedOrder.CorrectedSourceClockNeedsNoOperator` |

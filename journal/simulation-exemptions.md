@@ -18,21 +18,19 @@ tell apart.
 
 ## Indistinguishable histories
 
+[The four feed rules](feed-rules.md) ended the allowances for private sessions, best delays, steps of the source's clock, restatements and heartbeats without a time.
+The table at 27ef8a3 has them.
+
 | Allowance | One history | The other |
 |---|---|---|
 | A restart under a reused session start is not delivered exactly at the old position | Messages 1 to 8, a pause, message 9 | Messages 1 to 8, a restart whose messages 1 to 8 are lost, its message 9 |
 | Nor is the lowest message that a publisher has of it, if it was held until a late line brought the old run there | Line A lost messages 1 to 8, and the slower line B supplies them | Line A lost the new run's messages 1 to 8, and line B still has the old run's |
-| No order between private sessions | The standby's handler is behind the stream | It is ahead, and the prices returned to the same values |
+| With reused session starts, a snapshot directly follows a message of its run | The snapshot, then that run's next message | The same snapshot, then another run's message with that sequence. A snapshot has no feed time |
 | A heartbeat that is ahead ends no state, so after a reset P5 counts from the feed's next update | Messages were lost | The heartbeat's sequence is wrong, and the other line is right |
-| A step back of the source's clock may need a reset | The clock was 50 ms ahead, and was corrected while the publisher got nothing | The wall clock is 50 ms behind, and the feed became 50 ms late in that time |
-| A wall clock that was behind loosens the session's tolerance | The first messages were late while the wall clock was behind | They were timely, and the wall clock has since stepped ahead |
 | Differing copies under a mirror count only once the publishers hear each other | The active publisher crashed, which the mirror must hide | It is cut off, and serves other hosts another quote |
 | After differing copies, P7 requires no field from before a publisher's next own table, and none from a standby that reports `feed_differs` | The standby's line had the wrong copy, so its table is wrong | The active publisher's had |
-| A carried best delay is looser by the network's one-way delay | The status took 5 ms, and the standby's feed is 5 ms late | It took none, and the feed is timely |
-| A reset that every segment has lost must be repeated for a reader that outlived them | The wiped host follows a cut-off publisher that is still in reset 2, and the reader has had reset 3 | The operator has made a new reset, which is numbered 2 again. Only wall clocks could tell, and they may be wrong |
+| A reset that is numbered at or below an earlier epoch may have to be repeated. That takes a wrong wall clock and lost segments | A wiped host enters an old generation, which the reader missed or has followed | The operator has just started it |
 | A datagram that a full socket dropped, or that a wrong wall clock refused, is not the first arrival | The kernel dropped line A's copy | The line lost it |
-| A host that was ahead of the standby across a restatement takes a snapshot | The old publisher's last restatement reached only that host. The standby's update at that sequence differs, so P1 forces the gap | It was never sent. Only an acknowledgement from the standby before each restatement would separate the two |
-| A heartbeat without a time also vouches for the later runs with its session start | It was timely, messages were lost, and the next one has a low feed time | It was the last one of a run, and the next run's first messages were lost |
 | A restarted linked standby is not ready in a quiet market | Its handler has the stream's ids | It has others, and has passed no update |
 
 ## Other allowances
@@ -43,13 +41,31 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - P8 does not count the gap of a reset, a new session, a jump of the sender's sequence, a more complete table or a change of symbol. Each has
   that gap without a failover. Nor does it count one whose standby, with other ids or source times, reported `feed_differs` before the failure.
 - A complete state with other ids or quotes, on a line that is too late to be fresh, does not replace a fresh incomplete one.
-- The simulated operator resets the feed whenever a publisher is still late after a step of the source's clock, even one that saw the
-  step. `CorrectedSourceClockNeedsNoResetAlsoAfterARestart` covers recovery without a reset.
-- The best delay has a resolution of 21 µs, and loses up to 750 µs of simulated latency when the stream carries it.
+- The source keeps its side of rule 3. A probed clock never steps. A declared one is never ahead by more than the declared error, but may be far behind, and wall clocks step by an hour.
+- Heartbeats without a time make nothing fresh, so they get one after the faults, and in failovers of a rare unsequenced feed.
+- A late standby may supply a more complete table in the second half of constant faults, which takes two epochs instead of one.
+- A handler's snapshot need not reach readers once its publisher has asked for another.
 - A sender that restarts under its old session start has later feed times than before (by 6 ms if its clock is in a standstill). One whose clock also stands still sends what
-  looks like a retransmission. Its content differs, but rule 4 keeps no content, and a lost datagram would hide that too.
-- `reported_losses` turns off the check of a feed gap's range, and `source_clock_steps` limits the wall clocks' error to 1 ms.
-- With `unequal_lines`, the retained feed covers the difference between the lines.
+  looks like a retransmission. Its content differs, but no publisher keeps content, and a lost datagram would hide that too.
+- With `unequal_lines`, the retained feed covers the difference between the lines. With `variable_messages`, a publisher's ring has at least 64 slots.
+
+## Sweeps under the four feed rules
+
+The age checker has no model of the product's clocks any more: it compares with the true time at which the source sent an item. Every empty message is an entry of the feed's model, so a
+stream's sequence maps to the feed without reading any ring.
+
+| Fault of the product | Cause | Fix |
+|---|---|---|
+| A segment's position decreased | A held gap at a session's first message left that session's empty table in it | No gap is held on an empty table |
+| A price went back after an old reset | A wrong wall clock had numbered that reset above the publisher's first epoch, so it forgot its position, and took a slower line's copies | It refuses repeats after adopting a generation |
+| A trade was delivered twice; a price went back | A wiped host entered a generation again that the reader had followed. The reader's position was known only as of its last check, up to 10 ms earlier | It records its position before that snapshot |
+| Both handlers stated a loss, and it vanished (found on real processes) | Each copied the other's table | A publisher takes no table from before its stated loss |
+| Takeovers without end | After a heartbeat without a time, a standby took itself for timely | Staleness and the supply of a table use its origin time |
+| A timely feed was stale now and then | With an exact `path_delay`, a slow clock put a message in the future, which discarded the bound | The delay is reduced by the drift |
+| A second reset was needed | A publisher without a table took its wrong session for one from after the reset; a reader missed its segment's first generation | The first epoch that it knew of decides; the reader reads it at every check |
+| An interrupted replay reported `ready`, and its readers named no remedy | It had taken a slow host's report for another publisher; a stale flag hid the conflict | The interruption and the conflict come first |
+
+The sections below describe the simulation before those rules.
 
 ## What the new checkers found
 
@@ -116,9 +132,9 @@ The checks that 8865e6e, f4b3761 and f663d8a loosened ran again in their earlier
 Together they gave 14 violations of P8, before witnesses repaired a standby. The other 27 violations were of the resets: 26 needed a second command, and in
 seed 65718 a price went back after a reset and a wipe of the only publisher. That was a fault of the checker, and is listed below.
 
-## Open
+## Open at the time
 
-These are not excused, and make `furlong-simulate` exit with 1. At 7fd4cc2, the 1,000,000 seeds from 110,000,000 had 1 wrong answer and 4 other
+These were not excused, and made `furlong-simulate` exit with 1. At 7fd4cc2, the 1,000,000 seeds from 110,000,000 had 1 wrong answer and 4 other
 violations, none of them of P4's deadline. At 53020d0, a million had 2 and 20. The table also has seeds of earlier sweeps that still fail.
 
 | Rule | Seeds | Circumstances |

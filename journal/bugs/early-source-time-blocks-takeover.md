@@ -18,3 +18,5 @@ Independent model-run tests (`publisher/old_early_time_blocks_takeover.py`) show
 stream's events aged that time. Its own feed's events now do too. `ParallelSessionsAfterAnEarlySourceTime.StandbyThatMissedTheLastQuoteTakesOver` failed before.
 
 **Open.** It still waits until 2 to 4 s after the wrong time, which it cannot tell from a leading clock. Expected to fail: `StandbyThatMissedTheLastQuoteTakesOverInTime`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

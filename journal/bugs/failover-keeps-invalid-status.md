@@ -1,4 +1,4 @@
-# An unsequenced failover keeps a status invalid that only the active handler got wrong (open)
+# An unsequenced failover keeps a status invalid that only the active handler got wrong
 
 **Found by** independent model-run tests: `unsequenced/load/scenario.py loss=invalid`.
 
@@ -23,3 +23,5 @@ Independent model-run tests found two more forms, which 81d5521 does not have ei
 | `tail/morning_refresh_drops_status.py` | Source times start again each day, and the next day begins with a refresh | A stalled handler's refresh looks the same. No rule was tried |
 
 Expected to fail: `ParallelSessionsAfterAQuietLoss.StandbyKeepsTheStatus*`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

@@ -1,4 +1,4 @@
-# A host that is ahead of the standby across a restatement gets a gap (partly open)
+# A host that is ahead of the standby across a restatement gets a gap
 
 **Found by** simulation seed 24000189, and shown by independent model-run tests: `cluster/k12_host_ahead_across_restatement_gets_gap.py`.
 
@@ -24,3 +24,5 @@ Restated updates would need sequences that do not shift the feed's, which was no
 
 A host that takes such a snapshot cannot repair the updates before it. If the successor and its server crash within milliseconds of a handover, no server may have them, and a host that
 missed them gets a gap too (seeds 950079445 and 941005016).
+
+**Closed** by [rule 2](../feed-rules.md): only numbered messages and whole snapshots change a stream.

@@ -1,4 +1,4 @@
-# A late report of a loss also invalidates the fields stated since (open)
+# A late report of a loss also invalidates the fields stated since
 
 **Found by** simulation seeds 910053278, 910033274, 910093853, 950022111, and 7900701 with `--with reported_losses`. It has not been shown on real processes.
 
@@ -14,3 +14,5 @@ Such a replay would also be unsafe. It puts values from before the gap behind it
 publishers too. Nor could it be complete: in seed 7900701 the report is about 12,000 sequences late, the ring has 4,096 slots, and an entry has one sequence for all of its fields.
 
 **Test.** Expected to fail: `LateLossReport.KeepsTheFieldsThatTheFeedStatedAfterTheLoss`.
+
+**Closed** by [rule 2](../feed-rules.md): only numbered messages and whole snapshots change a stream.

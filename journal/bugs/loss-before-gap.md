@@ -1,4 +1,4 @@
-# A late handler's loss misses the fields that a takeover restated (open)
+# A late handler's loss misses the fields that a takeover restated
 
 **Found by** reading the code, and shown on a simulated cluster of three publishers. It has not been shown on real processes.
 
@@ -16,3 +16,5 @@ It was not kept. Two handlers that restate after one upstream loss take this pat
 without a gap. A fix without that cost needs a record that lowers `complete_from` within an epoch.
 
 **Test.** Expected to fail: `LossBeforeAFeedGap.InvalidatesTheFieldsThatATakeoverRestatedAfterThatGap`.
+
+**Closed** by [rule 2](../feed-rules.md): only numbered messages and whole snapshots change a stream.

@@ -1,4 +1,4 @@
-# A takeover lost `reset-feed --clock` (partly open)
+# A takeover lost `reset-feed --clock`
 
 **Found by** the simulation: seeds 910029854, 910082166, 910067639, 923020150 and 930032757.
 
@@ -26,3 +26,5 @@ The script showed it in 9 of 10 runs, with 0 of 300 bids fresh; the other run en
 
 Omitting that best delay for a sole publisher was considered, and not tried. The restarted publisher would have only `clock_tolerance`, so a delay within it that began during the restart would be fresh.
 `FeedClock.ClockResetInAQuietMarketOutlastsARestart` is the expected failure.
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.

@@ -1,4 +1,4 @@
-# A loss in the next session ended with its handler (partly open)
+# A loss in the next session ended with its handler
 
 **Found by** independent model-run tests: `cluster/next_session_loss_dies_with_handler.py`.
 
@@ -30,3 +30,5 @@ The first version of the fix passed the last two scripts, but invalidated a whol
 
 One case is a cost of the fix. If the stating handler never restates the next session, readers lose the other handler's restatement, even one from after the loss (`clock/load/next_session_cases.py`). They are told of it, so
 the fix stays. Both `OpenNextSessionLoss.OfAHandlerThatNeverRestates*` tests are expected to fail.
+
+**Closed** by [rule 2](../feed-rules.md): only numbered messages and whole snapshots change a stream.

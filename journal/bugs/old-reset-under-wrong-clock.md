@@ -1,4 +1,4 @@
-# A wrong wall clock made an earlier reset look new (partly open)
+# A wrong wall clock made an earlier reset look new
 
 **Found by** simulation seed 950043083. Seeds 961001413, 961002337, 961002774, 961009823 and 963007813 then showed related faults, with
 `--with wall_clock_steps,reused_session,wrong_session,late_feed,old_session --without unsequenced_feed`. None has been shown on real processes.
@@ -38,3 +38,5 @@ writers then restart without segments while the recovery server runs on. Readers
 | 1 | `LateReset.StepBackOfTheWallClockRepeatsNoTrade` | A third trade of two |
 | 2 | `ReaderClockBehind.EarlierResetTakesNoPriceBack` | A fresh bid of 102 after 103 |
 | 3 | `RemovedSegment.ResetThatTheReaderHasFollowedDoesNotCountAgainInTheNextOne`, `ResetThatWasDatedInTheFutureDoesNotCountAgain` | Live in an earlier session |
+
+**Closed** by [rule 4](../feed-rules.md): a reset is a generation.

@@ -1,4 +1,4 @@
-# Simulation seeds that fail (open)
+# Simulation seeds that fail
 
 **Found by** sweeps of `furlong-simulate`. None has been shown on real processes, and none of these is a wrong answer.
 
@@ -44,3 +44,5 @@ The causes of [950083312](long-backlog-drops-fields.md), [950092143](moved-symbo
 [The checkers' own faults](../simulation-exemptions.md#where-the-checkers-were-wrong) explained the other seeds that this page listed.
 
 **Test.** `Simulation/OpenSeeds.KeepEveryPromise/SEED` runs each seed of the tables. Those of the first are expected to fail, each with its own violation.
+
+**Closed** by [the four feed rules](../feed-rules.md). These seeds now draw other runs, and [new sweeps](../simulation-exemptions.md#sweeps-under-the-four-feed-rules) replace them.

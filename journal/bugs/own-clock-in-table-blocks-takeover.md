@@ -1,4 +1,4 @@
-# A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later (open)
+# A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later
 
 **Found by** independent model-run tests: `unsequenced/load/scenario.py clock=midnight refresh=own start=late`.
 
@@ -11,3 +11,5 @@ It is the same mark as after [one source time that is ahead](early-source-time-b
 **Not fixed.** No fix was attempted. A timeout for a table's mark would let a slower standby make older prices fresh. A handler avoids the bug if each refresh has the source time of its value.
 
 **Test.** Expected to fail: `ParallelSessionsBeforeTheFirstEvent.OwnClockQuoteInTheTableDoesNotBlockAStandbyThatStartsLater`. With a source time of the feed's clock, its assertion holds.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

@@ -50,3 +50,5 @@ A delay that rises at once is visible at first. But 5 minutes later the same mes
 Keeping that feed stale is possible, but would leave no bound on the recovery from a true drift. The same holds for a probed sender until its first reply.
 
 `FeedClock.DelayWithinTheToleranceOfASourceWithoutProbesStaysStale` and `LeadOfASourceWithoutProbesHidesNoInitialDelay` are expected to fail.
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.

@@ -1,4 +1,4 @@
-# A reset does not reach a reader that attached with a clock in the future (open)
+# A reset does not reach a reader that attached with a clock in the future
 
 **Found by** simulation seeds 910094138, 910003418 and 910035475. It has not been shown on real processes.
 
@@ -12,3 +12,5 @@ wall clock was far ahead when it attached to its host's new segment.
 and take its prices back. That trades a named outage for a wrong answer, so it was not built.
 
 **Test.** Expected to fail: `FutureState.IsVoidedByOneResetIfTheReadersClockWasAheadAtItsAttachment`.
+
+**Closed** by [rule 4](../feed-rules.md): a reset is a generation.

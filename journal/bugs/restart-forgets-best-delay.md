@@ -1,4 +1,4 @@
-# A restarted publisher forgot the feed's best delay (partly open)
+# A restarted publisher forgot the feed's best delay
 
 **Found by** independent model-run tests: `clients/rebooted_publisher_forgets_best_delay.py`, `clients/rebooted_publisher_hides_sender_backlog.py` and `cluster/reset_and_restart_forget_best_delay.py`.
 
@@ -17,3 +17,5 @@ The change moves seeds 923009326, 930003918 and 930029951 to other paths, on whi
 **Open.** In the other order, a reset and then a restart before the feed's next message, every host's mark is void, and the best delay was only in the process. Keeping it needs the voided session's id and offset in the
 wire and segment formats, which was not tried. `ReportedMark.OutlastsARestartAfterAReset` is expected to fail. So is `OfAPlainHostCountsAlthoughItsFirstRepliesAreLost`: the publisher does not wait for a reply, and asks only five times
 (`clock/rebooted_publisher_without_network_forgets_best_delay.py`).
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.

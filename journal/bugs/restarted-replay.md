@@ -56,3 +56,5 @@ just before that signal is reported as lost.
 Starting from the segment's table would not help, because the input must still be read up to its position. The generator's state depends on every earlier draw, a pipe cannot
 seek, and a merge of CSV files keeps state for each input. That needs checkpoints of each source on disk, where daemons keep nothing, so it was not attempted.
 A standby avoids the wait. Expected to fail: `test_long_run_is_resumed_within_a_second`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

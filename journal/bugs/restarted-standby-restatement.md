@@ -1,4 +1,4 @@
-# A restarted standby kept its restatement in a quiet market (partly open)
+# A restarted standby kept its restatement in a quiet market
 
 **Found by** independent model-run tests: `standby/restarted_standby_keeps_restatement.py`.
 
@@ -17,3 +17,5 @@ rule. The script exited with 0 in 5 of 5 runs, and with `--control`.
 
 **Open.** The wait for the next message remains if the stream has valid symbols and the standby none of them, or if a symbol changed during the gap. Continuing on less evidence could show one
 symbol's price as another's, and installing the standby's table would drop the stream's fields. Expected to fail: `RestartedStandby.WithoutACommonValidSymbol*`.
+
+**Closed** by [rule 2](../feed-rules.md): only numbered messages and whole snapshots change a stream.

@@ -1,4 +1,4 @@
-# After a partition, a slow unsequenced standby takes prices back (open above 2 s)
+# After a partition, a slow unsequenced standby takes prices back
 
 **Found by** independent model-run tests: `cluster/healed_partition_lets_unsequenced_feed_go_back.py`. They saw it on release 0.3.0 too.
 
@@ -20,3 +20,5 @@ The comparison also misses a status, which has no time in a table; a stream that
 It accepts a snapshot whose highest source time is not lower: with times in whole seconds, one time that is ahead, or refreshes with the handler's own clock. Independent model-run tests showed that with
 `unsequenced/guard_accepts_equal_or_higher_maximum.py`. Comparing only the values that differ would cover the last two, and was not attempted.
 Expected to fail: `ParallelSessionsAfterAPartition.FeedThatIsThreeSecondsSlowerTakesNoQuoteBack` and `SourceTimesInSecondsTakeNoQuoteBack`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

@@ -1,4 +1,4 @@
-# A slow unsequenced standby that has seen no market event takes back a refreshed value (open)
+# A slow unsequenced standby that has seen no market event takes back a refreshed value
 
 **Found by** a review. It is the remainder of [the bug with refreshes](slow-standby-after-refresh.md).
 
@@ -10,3 +10,5 @@
 A timeout would make readers stale for the first 2 s of the market after each such handover.
 
 **Test.** Expected to fail: `ParallelSessionsBeforeTheFirstEvent.SlowFeedTakesNoRefreshedQuoteBack`. It has not been run with separate processes.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

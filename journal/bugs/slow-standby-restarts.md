@@ -1,4 +1,4 @@
-# A slow unsequenced standby that restarts after its takeover takes prices back (open)
+# A slow unsequenced standby that restarts after its takeover takes prices back
 
 **Found by** independent model-run tests: `cluster/restarted_slow_standby_goes_back.py`.
 
@@ -10,3 +10,5 @@
 position, which changes the segment and the wire format, and a way to tell a slow feed from one whose source times have restarted.
 
 **Test.** Expected to fail: `ParallelSessionsWithAStalledFeed.RestartOfTheStandbyAfterItsTakeoverTakesNoQuoteBack`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

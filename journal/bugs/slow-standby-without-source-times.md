@@ -1,4 +1,4 @@
-# Without source times, a slow unsequenced standby takes prices back (open above 2 s)
+# Without source times, a slow unsequenced standby takes prices back
 
 **Found by** a review of [the order of unsequenced feeds](slow-standby-after-restart.md), in the simulation.
 
@@ -27,3 +27,5 @@ conflated ones do. The default is therefore the safe side for 2 s, and then reco
 active handler could too; three simulated forms of that took no price back. Source times or sequences remove the ambiguity.
 
 Expected to fail: `ParallelSessions.FeedThatIsThreeSecondsSlowerWithoutSourceTimesTakesNoQuoteBack` and `SlowFeedWithoutSourceTimes*`.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

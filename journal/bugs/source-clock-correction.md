@@ -1,4 +1,4 @@
-# A correction of the source's clock blinds readers (open)
+# A correction of the source's clock blinds readers
 
 **Found by** independent model-run tests: `inputs/slewed_source_clock_blinds_readers.py`, `connectors/seen_clock_step_blinds_readers.py`.
 
@@ -44,3 +44,5 @@ Both are within `clock_tolerance` and the feed's rules. Every call has the same 
 live after A, as P4 of 0.3.0 required, has a fresh price of 80 ms after B, which P6 forbids at any `max_age` below 75 ms. A slew is the same with a backlog that grows at its rate. P6 takes precedence, because a stale reader knows that it is stale.
 
 **Test.** `FeedClock.StepBackOfTheSourceClockNeedsNoOperator` and `SlewBackOfTheSourceClockNeedsNoOperator` are expected to fail. `BacklogOfEqualFeedTimesIsNoStepOfTheSourceClock` has a backlog like that of B.
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.

@@ -1,4 +1,4 @@
-# A step of the source's clock hid a lasting delay (partly open)
+# A step of the source's clock hid a lasting delay
 
 **Found by** independent model-run tests: `recovery/source_step_hides_lasting_delay.py` and `mixed/forward_step_with_slower_probes_makes_feed_late.py`.
 `FeedSender`'s clock does not step, so it needs another sender that answers clock probes.
@@ -45,3 +45,5 @@ With a step about every 40 s, late messages that were fresh fell from 305,300 to
   `ProbedDelay.StepBackDuringARestartKeepsALineFresh*` is expected to fail.
 - A step back by less than the probes' own latency is not proven, so the feed is late by that step, less 1 ms in 5 s. Inferring it from a steady latency would lower the proven time
   without a proof, and was not tried. `ProbedDelay.StepBackByLessThanTheProbesLatency*` is expected to fail.
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.

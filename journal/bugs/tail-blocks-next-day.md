@@ -1,4 +1,4 @@
-# A refresh after a loss left an unsequenced standby without prices (partly open)
+# A refresh after a loss left an unsequenced standby without prices
 
 **Found by** independent model-run tests: `unsequenced/evening_tail_blinds_next_day.py`, `expired_tail_drops_opening_status.py` and `partial_refresh_drops_other_symbols.py`.
 All three are regressions of [the fix for refreshes](slow-standby-after-refresh.md), and were never released.
@@ -14,3 +14,5 @@ that the stream lacked, as one does that lacks an event.
 **Cost.** A standby whose feed is over 2 s slower, but had the stream's last market event, can take back a value that the stream had only from a refresh. 81d5521 did so at any lag. With source times in whole seconds, a stall of 1.8 s also does it, because the time then looks constant.
 
 **Test.** `ParallelSessionsAfterAQuietLoss.*`, seen to fail without the fix. Each script exits with 0 in 5 of 5 runs, and with `--control`. `ParallelSessionsAfterARefresh.FeedThatIsThreeSecondsSlowerTakesNoQuoteBack` and `StalledFeed*` show that, and are expected to fail. [Two more forms](failover-keeps-invalid-status.md#after-a-loss-and-a-refresh) of the lost status remain.
+
+**Closed** by [rule 1](../feed-rules.md): no order is inferred between unsequenced feeds, and a replay is not resumed.

@@ -1,4 +1,4 @@
-# A wrong session together with a clock step needs two commands (open)
+# A wrong session together with a clock step needs two commands
 
 **Found by** a model-run review of the simulation, whose operator had become more lenient than that of 0.3.0.
 
@@ -39,3 +39,5 @@ every sender that Furlong ships. The simulation's source answers none. With repl
 - A stated loss excuses fields only while the stream has that loss's feed gap, and not after a reset of the feed.
 
 **Test.** Expected to fail: `Simulation/OpenSeeds.KeepEveryPromise/2761` and `/3275`.
+
+**Closed** by [rule 3](../feed-rules.md): a clock is declared or probed, and no delay is learned.
