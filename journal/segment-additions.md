@@ -1,0 +1,22 @@
+# A segment format that later releases can extend
+
+Every release so far changed the segment's version, so all strategies had to be rebuilt when the daemons were. Format 6 is meant to be the last such change.
+[The format](../docs/segment-format.md#additions) has the rules.
+
+**Strides alone are not enough.** A writer whose structs are larger needs another file, and its readers get a gap. So each struct also has room in place: the geometry is
+padded with zeros, a checkpoint states its size, and an entry has two spare words. A checksum covers what the writer stored, not what the reader knows.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How does a reader learn that a field is maintained? | Zero, or the default, means that it is not. A writer that resumes a table clears the spare words that it does not know. | A revision in the header. A downgrade would then have to replace the file. |
+| Checkpoints | A size word | Padding to the capacity, which triples the loads of each snapshot and of each model check |
+| User values | In the entry's row, which the stride covers | An array of their own, which needs a second address for each prefetch |
+| The feed position in the stream state | It stays an offset from the stream sequence | An explicit feed sequence. A filtered reader skips records, and the offset gives it an upper bound, which it needs when a segment is damaged. Each partition has its own feed sequence, so none needs placeholders. |
+
+**Test.** `tests/segment/later_release` builds two writers from patched copies of the source. One keeps every size, and takes turns with this build's writer under a
+subscriber that gets no gap. The other has larger entries and a region that moves all the rest. Both add a control record before every update.
+
+That test found one rule that was not written down: a reader takes a record with an instrument id beyond the table for a damaged one, so a control record's id must be 0.
+Writing it also showed that a writer compared the whole geometry before it kept a file, so any added field would have cost a gap.
+
+**Not covered.** New kinds of updates, as opposed to control records, and a new writer that appends a region to an existing file.
