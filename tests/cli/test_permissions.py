@@ -23,6 +23,8 @@ def start_as_user(cluster):
             path.chmod(0o755)
 
         def start_command(user_id, group_option, *arguments, group_id=None, environment=None, prefix=()):
+            if arguments[0] in ("up", "publisher", "receiver", "recovery"):  # No other command needs the key.
+                os.chown(cluster.key_path, user_id, -1)
             identity = [f"--reuid={user_id}", f"--regid={group_id or user_id}", group_option]
             return cluster.start_program(["setpriv", *identity, *prefix, binary, *arguments], environment)
 
