@@ -40,7 +40,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - P7 and P8 are promised only for a sequenced feed.
 - P8 does not count the gap of a reset, a new session, a jump of the sender's sequence, a more complete table or a change of symbol. Each has
   that gap without a failover. Nor does it count one whose standby, with other ids or source times, reported `feed_differs` before the failure.
-- A complete state with other ids or quotes, on a line that is too late to be fresh, does not replace a fresh incomplete one.
+- A complete state with other ids or quotes, or from before the active handler's stated loss, on a line that is too late to be fresh, does not replace a fresh incomplete one.
 - The source keeps its side of rule 3. A probed clock never steps. A declared one is never ahead by more than the declared error, but may be far behind, and wall clocks step by an hour.
 - Heartbeats without a time make nothing fresh, so they get one after the faults, and in failovers of a rare unsequenced feed.
 - A late standby may supply a more complete table in the second half of constant faults, which takes two epochs instead of one.
@@ -61,6 +61,7 @@ stream's sequence maps to the feed without reading any ring.
 | A trade was delivered twice; a price went back | A wiped host entered a generation again that the reader had followed. The reader's position was known only as of its last check, up to 10 ms earlier | It records its position before that snapshot |
 | Both handlers stated a loss, and it vanished (found on real processes) | Each copied the other's table | A publisher takes no table from before its stated loss |
 | Takeovers without end | After a heartbeat without a time, a standby took itself for timely | Staleness and the supply of a table use its origin time |
+| The same, after the fix for stated losses | A late standby supplied its table, which the timely publisher could not copy | A flag of the stream says so |
 | A timely feed was stale now and then | With an exact `path_delay`, a slow clock put a message in the future, which discarded the bound | The delay is reduced by the drift |
 | A second reset was needed | A publisher without a table took its wrong session for one from after the reset; a reader missed its segment's first generation | The first epoch that it knew of decides; the reader reads it at every check |
 | An interrupted replay reported `ready`, and its readers named no remedy | It had taken a slow host's report for another publisher; a stale flag hid the conflict | The interruption and the conflict come first |

@@ -289,5 +289,14 @@ TEST_F(LateStandbyWithOtherIds, DoesNotDisplaceATimelyPublisherAgainAndAgain) {
   EXPECT_EQ(get_count(kPrimary, Counter::kIsActive), 1U);
 }
 
+TEST_F(Election, LateStandbyDoesNotDisplaceAPublisherThatHasStatedALoss) {
+  world_.truth.allows_feed_gaps = true;
+  delay_feed(kStandby, 20 * kMillisecondNs);
+  world_.run_for(100 * kMillisecondNs);
+  world_.hosts[kPrimary]->report_feed_loss();
+  world_.run_for(2 * kSecondNs);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_) << world_.log;
+}
+
 }  // namespace
 }  // namespace furlong::simulation

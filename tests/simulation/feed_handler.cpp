@@ -225,6 +225,7 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
 // The calls are refused, or the handler reports a loss. It then skips the messages, or passes them without content.
 void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   const auto report_loss = [&] {
+    has_stated_loss_ = true;
     if (context_.host.get_publisher()->get_admission().get_position().session_id == 0) has_loss_before_session_ = true;
     if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
   };
@@ -261,6 +262,7 @@ void FeedHandler::state_announced_loss(const FeedItem& item) {
   }
   has_announced_loss_ = false;
   stated_position_ = position;
+  has_stated_loss_ = true;
   progress_.try_emplace(item.run_index);
   context_.host.report_feed_loss();
   forget_earlier_updates();

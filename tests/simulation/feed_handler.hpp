@@ -39,6 +39,8 @@ class FeedHandler {
   void announce_loss() { has_announced_loss_ = true; }
   // Where it last did so since a reset.
   [[nodiscard]] const std::optional<FeedPosition>& get_stated_position() const { return stated_position_; }
+  // Whether it has called publish_feed_gap for any reason.
+  [[nodiscard]] bool has_stated_loss() const { return has_stated_loss_; }
   // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
   [[nodiscard]] bool is_withholding() const { return is_withholding_; }
 
@@ -88,6 +90,7 @@ class FeedHandler {
   std::int64_t last_poll_ns_ = 0;
   bool is_withholding_ = false;
   bool has_announced_loss_ = false;
+  bool has_stated_loss_ = false;
   std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;

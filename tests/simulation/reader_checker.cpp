@@ -132,6 +132,11 @@ TrueState ReaderChecker::get_reported_state(std::uint32_t symbol_index) const {
   return instrument ? get_valid_values(subscriber_, *instrument, subscriber_.get_last_state(*instrument)) : TrueState{};
 }
 
+std::string ReaderChecker::describe_staleness() const {
+  reader_time_ns = host_.get_local_time_ns(true_ns_);
+  return subscriber_.describe_staleness();
+}
+
 bool ReaderChecker::follows_wrong_run() const {
   const FeedModel& feed = truth_.feed;
   // Messages without updates also take a host beyond the feed.

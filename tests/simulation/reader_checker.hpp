@@ -31,7 +31,7 @@ class ReaderChecker {
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
   // Those of them that Truth::has_differing_copy explains.
   [[nodiscard]] std::uint64_t get_differing_copy_gap_count() const { return differing_copy_gap_count_; }
-  [[nodiscard]] std::string describe_staleness() const { return subscriber_.describe_staleness(); }
+  [[nodiscard]] std::string describe_staleness() const;
   [[nodiscard]] std::optional<Quote> find_fresh_quote(std::uint32_t symbol_index) {
     const auto instrument = subscriber_.find_instrument(get_symbol(symbol_index));
     return instrument ? subscriber_.get_fresh_quote(*instrument) : std::nullopt;

@@ -272,12 +272,15 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 }
 
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late.
+// be late. So does one from before a loss that another handler has stated.
 bool can_supply_state(const World& world, const FeedLine& line) {
+  const bool has_stated_loss = std::ranges::any_of(world.feed_lines, [](const FeedLine& other) {
+    return other.get_handler() != nullptr && other.get_handler()->has_stated_loss();
+  });
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
                          line.base_delay_ns - world.config.path_delay_ns < world.config.max_age_ns / 3;
   return !world.kinds.contains(kUnsequencedFeed) &&
-         (is_timely || !world.kinds.contains_any({kDifferentIds, kDifferentDatagram}));
+         (is_timely || (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) && !has_stated_loss));
 }
 
 // P7. Tables are never merged, so a reader has all that one of them has: that of a publisher with the whole feed, or

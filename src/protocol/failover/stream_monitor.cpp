@@ -40,6 +40,7 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   multicast_.on_status(message, status, now_ns);
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
   if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
+  if (is_origin) has_stated_loss_ = (status.flags & kStatedLossFlag) != 0;
   record_progress(status, own, now_ns);
   if ((status.flags & kHandoverFlag) != 0) {
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_) {

@@ -11,6 +11,9 @@
 
 namespace furlong {
 
+// Of StreamState::flags: the active publisher has stated a loss, so it may be unable to copy a more complete table.
+inline constexpr std::uint64_t kStatedLossFlag = 8192;
+
 // Measures the stream for the election, from a standby's own segment and from what other hosts report of theirs.
 // Invariant: each stall counts only time in which this process ran and its own feed was live, in the followed epoch.
 class StreamMonitor {
@@ -25,6 +28,7 @@ class StreamMonitor {
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
+  [[nodiscard]] bool has_stated_loss() const noexcept { return has_stated_loss_; }  // The last active publisher.
 
  private:
   // Hosts need it to enter this standby's epoch.
@@ -45,6 +49,7 @@ class StreamMonitor {
   StatusMessage stream_;                    // The most advanced report of the newest epoch that has had one.
   std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its coverage.
   StreamHealth health_;
+  bool has_stated_loss_ = false;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   StallDetector silence_{false};  // Counts progress reported by any host.
   StallDetector lag_{true};

@@ -416,7 +416,8 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
   const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
   const FeedTimes& times = admission_.get_times();
-  const bool can_be_copied = receiver_.is_synchronized() && standby_.is_segment_verified() &&
+  const bool can_be_copied = receiver_.is_synchronized() && !monitor_.has_stated_loss() &&
+                             standby_.is_segment_verified() &&
                              writer_.get_state().get_feed_position().next_sequence <
                                  admission_.get_position().next_sequence + context_.config.retained_feed_updates / 2;
   return {.feed_position = standby_.get_feed_position(),

@@ -99,7 +99,8 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] std::uint64_t diagnose_feed(std::int64_t now_ns) noexcept;  // One of kFeedFaultFlags, or 0.
   [[nodiscard]] bool is_feed_late() const noexcept;  // Its delay leaves too little of max_age for the delivery.
   [[nodiscard]] std::uint64_t get_origin_flags(std::int64_t now_ns) const noexcept {
-    return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0);
+    return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0) |
+           (admission_.get_stated_sequence() != 0 ? kStatedLossFlag : 0);
   }
   // Adopts highest_generation_ if it is new, and forgets a state that may precede that reset.
   void follow_generation(std::int64_t now_ns) noexcept;
