@@ -101,7 +101,7 @@ struct SegmentHeader : StoredGeometry {
   alignas(128) std::array<Checkpoint<StreamState>, 2> checkpoints;
   // Only the next writer loads these two.
   alignas(128) Checksummed<EpochDescription> epoch_description;
-  alignas(256) ChangeLog change_log;
+  alignas(128) ChangeLog change_log;
 };
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
@@ -117,7 +117,7 @@ void validate_geometry(const SegmentGeometry& geometry);
 // Stores `geometry`, its regions and their checksums. Returns false if `header` had them already.
 bool store_geometry(SegmentHeader& header, const SegmentGeometry& geometry) noexcept;
 
-// Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 256, a segment that has no table yet.
+// Makes zeroed memory of get_segment_size(geometry) bytes, aligned to 128, a segment that has no table yet.
 void initialize_segment(std::span<std::byte> memory, const SegmentGeometry& geometry) noexcept;
 
 // Typed pointers into a segment, from a private copy of its geometry and regions.

@@ -105,6 +105,7 @@ TEST(SegmentHeader, HasTheDocumentedOffsets) {
   EXPECT_EQ(get_offset(header.checkpoints[0]), 1280);
   EXPECT_EQ(get_offset(header.checkpoints[1]), 2304);
   EXPECT_EQ(get_offset(header.epoch_description), 3328);
+  EXPECT_EQ(get_offset(header.change_log), 3584);
 }
 
 struct EarlierState {
