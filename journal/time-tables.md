@@ -72,6 +72,11 @@ Clocks agree within 2.4 ms. "The active publisher" is the one at the end.
 
 So each machine needs less to send: fewer bytes an update, in the feed too, and forwarding spread over all hosts. Computing is not the limit.
 
+### After: packed frames and the rotation
+
+The question: do they carry the whole load on 60 machines without a gap, and what is left between them and raw sockets? `unicast-design-load` holds on one machine, but has 22 hosts,
+no feed link, no standby and no round trip.
+
 ## `deployed` on one machine
 
 ### Before: 27ef8a3
