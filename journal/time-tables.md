@@ -20,7 +20,7 @@ scripts/run-machine run scenarios/machines/design-load.toml --set workload.durat
 scripts/run-machine check out
 ```
 
-That is 2M updates/s with 10M/s bursts on one feed line, 20 sleeping readers a host, and a `max_age` of 100 ms. The feed of 3 s repeats with its opening.
+The scenario lasts 60 s unless `--set` shortens it. It is 2M updates/s with 10M/s bursts on one feed line, 20 sleeping readers a host, and a `max_age` of 100 ms. The feed of 3 s repeats with its opening.
 
 ### Before: 27ef8a3
 
@@ -76,6 +76,74 @@ So each machine needs less to send: fewer bytes an update, in the feed too, and 
 
 The question: do they carry the whole load on 60 machines without a gap, and what is left between them and raw sockets? `unicast-design-load` holds on one machine, but has 22 hosts,
 no feed link, no standby and no round trip.
+
+Commit 9ccb8d2, with authentication, on a new cluster. Three runs of 60 s with new seeds; the third has a `takeover_timeout` of 300 ms instead of 25 ms.
+**The typical update took 18 to 39 ms, against a limit of 3.4 ms by round trips and 5 to 15 ms by raw sockets. The load is not yet carried without a gap.**
+No answer was wrong. The listed violations are again `unjustified_blind`, and `epoch_stability` in run 2. The feed path's longest round trip was 206 to 366 ms, so these runs say nothing about P6.
+
+| Measure | Before | Run 1 | Run 2 | Run 3 | Raw sockets, three runs |
+|---|---|---|---|---|---|
+| Median host's callback: typical, ms | 744 | 17.8 | 39.1 | 27.3 | |
+| Median host's ring: typical, ms | 754 | 12.6 | 35.5 | 22.5 | 5.1; 14.9; 8.2 |
+| Median host's ring: slowest 1%, ms | 4,570 | 464 | 1,130 | 1,230 | 42; 114; 148 |
+| 90th percentile host's ring: slowest 1%, ms | 7,150 | 699 | 1,550 | 1,480 | 72; 232; 168 |
+| Last host's ring: slowest 1%, ms | 11,300 | 2,010 | 2,600 | 3,500 | 175; 528; 388 |
+| Time blind | 46% | 0.6% | 4.9% | 2.7% | |
+| Median reader's time live | | 95% | 72% | 85% | |
+| Epochs a minute | 96 | 12 | 49 | 16 | |
+| Feed updates lost | 25% | 0.6% | 4.5% | 0.9% | 0 |
+| Violations | 8,279 | 793 | 5,533 | 3,826 | |
+| CPU time stolen: median machine | 13% | 11% | 15% | 15% | |
+| CPU time stolen: the two publishers | 14%; 20% | 23%; 18% | 24%; 46% | 39%; 30% | |
+
+The probe ran between runs 1 and 2. Under its light load the median host had 3.2 to 4.9 ms, and 9 to 30 ms for the slowest 1%. The tables of run 1, the best one:
+
+| From the scheduled time until | Typical: median host | 90% | Last | Slowest 1%: median host | 90% | Last |
+|---|---|---|---|---|---|---|
+| Sent by the feed | 282 µs | 282 µs | 282 µs | 3.15 ms | 3.15 ms | 3.15 ms |
+| In the publisher's ring | 5.2 ms | 5.2 ms | 5.2 ms | 341 ms | 341 ms | 341 ms |
+| In another host's ring | 12.6 ms | 25.6 ms | 150 ms | 464 ms | 699 ms | 2.01 s |
+| In its median reader's callback | 17.8 ms | 27.6 ms | 166 ms | 467 ms | 700 ms | 2.05 s |
+
+| Machine, share of its CPUs | Computing | System calls | Kernel and other programs | Disk | Stolen | Idle, readers live | Idle, readers not live | MB/s out | MB/s in |
+|---|---|---|---|---|---|---|---|---|---|
+| The feed's | 1% | 2% | 6% | 0% | 8% | 84% | 0% | 57 | 0 |
+| The active publisher's | 13% | 6% | 10% | 0% | 18% | 52% | 2% | 44 | 43 |
+| The fastest 90% of the others | 15% | 5% | 14% | 0% | 12% | 51% | 3% | 49 | 47 |
+| The last 10% | 16% | 6% | 7% | 0% | 50% | 15% | 7% | 11 | 48 |
+
+| Last hosts | Slowest 1% | Time live | Busy | Stolen | Daemon threads queued | MB/s out | Updates missed | Snapshots | Probable cause |
+|---|---|---|---|---|---|---|---|---|---|
+| edge20 | 2.05 s | 43.0% | 23% | 66% | 0.56 | 3 | 20,341,693 | 14 | A slower machine |
+| edge9 | 1.16 s | 81.4% | 30% | 48% | 0.43 | 16 | 8,663,173 | 4 | A slower machine |
+| edge15 | 1.14 s | 77.5% | 32% | 40% | 0.38 | 22 | 11,382,258 | 6 | A slower machine |
+| relay1 | 1.02 s | 60.2% | 22% | 50% | 0.52 | 4 | 5,767,711 | 5 | A slower machine |
+| edge7 | 719 ms | 77.6% | 35% | 44% | 0.50 | 12 | 2,323,187 | 4 | A slower machine |
+| edge24, the median | 467 ms | 93.7% | 36% | 20% | 0.24 | 40 | 2,874,625 | 3 |  |
+
+- **No link is full on average any more.** An update takes 9.5 bytes. The feed sends 57 MB/s instead of 236, and a forwarding host about 50 instead of up to 510.
+- **The typical update** spends 5 ms until the publisher's ring, 7 ms in the rotation and 5 ms in a reader's sleep. The first is overstated: that host was the standby for about half of the run.
+- **The slowest 1% arise before the rotation.** They are 341 ms old in the publisher's ring, and the 17 hosts that lost under 5% of their CPU time have the same tail as the median one, 459 ms.
+  The publishers' logs show the feed over 100 ms late or with gaps, mostly just after a burst, and takeovers around those times. There is one feed line and no repair of it.
+  Whether the tunnel loses or reorders those datagrams was not traced. A longer `takeover_timeout` did not prevent the takeovers, so they are not from silence alone.
+- **Those hosts still missed 2.5M updates and took 3 snapshots,** by inference at the failovers.
+- **The last hosts are slower machines,** which lost 40 to 66% of their CPU time to the hypervisor. They mostly leave the rotation, as their sent bytes show. Hosts left it 470 to 790 times in a run.
+
+The next step is the feed's path into the publishers: a second line or a repair, and failovers that two equally late publishers do not start.
+
+### `unicast-design-load` on one machine
+
+Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.
+
+| Measure | 27ef8a3 | 9b5bbdc |
+|---|---|---|
+| Violations | 124; 88; 100 | 0; 0; 0 |
+| Typical update, ms | 2,687; 4,835; 4,623 | 10.4; 6.8; 7.1 |
+| Slowest 1%, ms | 6,899; 9,328; 9,030 | 188; 24; 28 |
+| Worst reader's p99.9, ms; the target is 50 | 9,564; 9,773; 9,576 | 325; 73; 98 |
+| Undelivered updates of the worst unfaulted reader | 25.0M; 25.0M; 25.0M | 1.6M; 0; 0 |
+| Slowest recovery, ms | 4,298; 4,229; 6,485 | 228; 94; 92 |
+| Bytes an update that the publisher's host sends | 72; 56; 59 | 19.4; 17.5; 17.6 |
 
 ## `deployed` on one machine
 
