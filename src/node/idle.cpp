@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "core/spin.hpp"
+#include "os/logger.hpp"
 
 namespace furlong {
 
@@ -22,6 +23,16 @@ void pin_thread(int cpu, const char* key, pthread_t thread) {
         error, std::generic_category(),
         fmt::format("cannot pin a thread to {}={} (select a CPU that this process may use)", key, cpu));
   }
+}
+
+void check_sender_affinity(const HostConfig& host) {
+  cpu_set_t cpus;
+  if (host.sender_cpu >= 0 || host.idle_strategy != IdleStrategy::kSpin ||
+      sched_getaffinity(0, sizeof cpus, &cpus) != 0 || CPU_COUNT(&cpus) != 1) {
+    return;
+  }
+  get_logger()->warn("the sender thread shares the only CPU of the {} thread, so prices will be late; set sender_cpu",
+                     host.is_publisher ? "publishing" : "receiving");
 }
 
 Idler::Idler(IdleStrategy strategy, std::int64_t sleep_ns) noexcept : strategy_(strategy), sleep_ns_(sleep_ns) {

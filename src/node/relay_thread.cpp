@@ -20,6 +20,7 @@ RelayThread::RelayThread(const HostContext& receiver_context, const HostListRelo
       transport_(open_host_transport(config_, receiver_context.get_host(), Port::kRelay, receiver_context.counters)),
       context_(make_host_context(config_, receiver_context.get_host(), *transport_, receiver_context.counters)),
       forwarder_(context_) {
+  if (can_forward(context_.get_host())) check_sender_affinity(context_.get_host());
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_forwarder(stop_token); });
   pin_thread(receiver_context.get_host().sender_cpu, "sender_cpu", thread_.native_handle());

@@ -4,12 +4,10 @@
 
 #include <chrono>
 
-#include <sched.h>
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node_context.hpp"
 #include "os/blocked_signals.hpp"
-#include "os/logger.hpp"
 
 namespace furlong {
 namespace {
@@ -19,17 +17,6 @@ constexpr std::chrono::milliseconds kSoleHostSleep(20);  // Until a reload adds 
 // Long enough for the sender to notice a takeover that has just happened.
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
 constexpr std::int64_t kMaxShutdownNs = kSecondNs;
-
-// A new thread inherits the affinity of its creator, which may already be pinned.
-void check_affinity(const HostConfig& host) {
-  cpu_set_t cpus;
-  if (host.sender_cpu >= 0 || host.idle_strategy != IdleStrategy::kSpin ||
-      sched_getaffinity(0, sizeof cpus, &cpus) != 0 || CPU_COUNT(&cpus) != 1) {
-    return;
-  }
-  get_logger()->warn(
-      "the sender thread shares the only CPU of the publishing thread, so prices will be late; set sender_cpu");
-}
 
 }  // namespace
 
@@ -43,7 +30,7 @@ SenderThread::SenderThread(const HostContext& publisher_context, const HostListR
       context_(make_host_context(config_, publisher_context.get_host(), *transport_, publisher_context.counters)),
       sender_(context_, view),
       loop_({context_.config, *transport_, clock_, context_.counters}, sender_) {
-  if (config_.hosts.size() > 1) check_affinity(context_.get_host());
+  if (config_.hosts.size() > 1) check_sender_affinity(context_.get_host());
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
   pin_thread(publisher_context.get_host().sender_cpu, "sender_cpu", thread_.native_handle());

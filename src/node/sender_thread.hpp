@@ -5,7 +5,7 @@
 
 #include "node/host_list_reloader.hpp"
 #include "node/stream_follower.hpp"
-#include "protocol/publisher/sender_loop.hpp"
+#include "protocol/delivery/sender_loop.hpp"
 #include "transport/udp/udp_transport.hpp"
 
 namespace furlong {

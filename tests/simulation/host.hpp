@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
+#include "protocol/delivery/sender_loop.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
-#include "protocol/publisher/sender_loop.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
 #include "protocol/relay/forwarder.hpp"
 #include "simulation/feed_model.hpp"
