@@ -234,7 +234,7 @@ class MembershipTest : public RotationTest {
 
   // Samples every member and each probed host once a millisecond. Returns the fewest members that there were.
   std::size_t run_for(std::int64_t duration_ns, const std::function<std::int64_t(std::uint32_t)>& get_round_trip_ns) {
-    std::size_t min_count = kHostCount;
+    std::size_t min_count = config.hosts.size();
     for (const std::int64_t end_ns = now_ns + duration_ns; now_ns < end_ns; now_ns += kMillisecondNs) {
       for (; !receipts.empty() && receipts.begin()->first <= now_ns; receipts.erase(receipts.begin())) {
         const auto& [arrival_ns, sample] = *receipts.begin();
@@ -297,10 +297,30 @@ TEST_F(MembershipTest, FaultOfAllPathsLeavesAtLeastHalfOfTheHosts) {
 }
 
 TEST_F(MembershipTest, SendsDirectlyWhileFewerThanFourHostsAnswer) {
-  run_for(100 * kMillisecondNs, [](std::uint32_t index) { return index < 5 ? answer_at_once(index) : kLost; });
+  run_for(200 * kMillisecondNs, [](std::uint32_t index) { return index < 5 ? answer_at_once(index) : kLost; });
   EXPECT_THAT(get_members(), IsEmpty());
   run_for(kSecondNs, [](std::uint32_t index) { return index < 6 ? answer_at_once(index) : kLost; });
   EXPECT_THAT(get_members(), ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(MembershipTest, SuddenCommonDelayDoesNotTurnALargeClusterToDirectSends) {
+  while (config.hosts.size() < 60) config.hosts.push_back({.address = config.hosts.back().address + 1});
+  rotation.reset(now_ns);
+  run_for(100 * kMillisecondNs, answer_at_once);
+  EXPECT_GE(run_for(kSecondNs, [](std::uint32_t) { return 300 * kMillisecondNs; }), 29);
+}
+
+TEST_F(ShardTest, BatchesBecomeFewerWhileTheForwardersAreBehind) {
+  EXPECT_EQ(sender.get_batch_interval_ns(), kHostCount * 8 * kMicrosecondNs);
+  for (int count = 0; count < 3; ++count) sender.poll(now_ns += kMillisecondNs);
+  now_ns += 8 * kMillisecondNs;
+  for (const SentDatagram& probe : std::exchange(sent, {})) {
+    const auto header = read_unaligned<FragmentHeader>(probe.bytes);
+    sender.on_receipt(
+        {.header = header.header, .nonce = probe.destination.address, .send_time_ns = header.send_time_ns}, now_ns);
+  }
+  sender.poll(now_ns);
+  EXPECT_GE(sender.get_batch_interval_ns(), kMillisecondNs);
 }
 
 TEST_F(MembershipTest, FollowsAReloadedHostList) {

@@ -102,7 +102,14 @@ TEST(RecoveryUnderStalls, TakesNoBacklogOfTheSenderForAnOverrunLink) {
 }
 
 TEST(RecoveryUnderStalls, ReturnsToARootThatWasPreempted) {
-  TimedCluster cluster({.ring_slots = 1U << 18U, .step_ns = 20 * kMicrosecondNs, .transport = TransportKind::kUnicast});
+  // A rotation's parity would hide the loss.
+  const auto send_directly = [](ClusterConfig& config) {
+    for (HostConfig& host : config.hosts) host.is_forwarding_allowed = false;
+  };
+  TimedCluster cluster({.ring_slots = 1U << 18U,
+                        .step_ns = 20 * kMicrosecondNs,
+                        .transport = TransportKind::kUnicast,
+                        .adjust_config = send_directly});
   cluster.set_loss_probability(0.1);
   cluster.get_host(0).server_thread.paused_until_ns = cluster.get_time_ns() + 15 * kMillisecondNs;
   cluster.run_for(40 * kMillisecondNs);

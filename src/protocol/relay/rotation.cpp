@@ -6,8 +6,10 @@ namespace {
 constexpr std::int64_t kMinSampleIntervalNs = 2 * kMillisecondNs;
 constexpr std::int64_t kFailedProbeIntervalNs = 10 * kMillisecondNs;  // It returns within 64 of them.
 constexpr std::int64_t kIdleProbeIntervalNs = 100 * kMillisecondNs;
-// With no receipt for this long and kSilentBits failed, a host is silent.
+// With kSilentBits failed, a host is silent if the median host has had a receipt this much later.
 constexpr std::int64_t kMinSilenceNs = 40 * kMillisecondNs;
+// If most have had none, the cause may be an overload, which direct sends would multiply by the number of hosts.
+constexpr std::int64_t kCommonSilencePerHostNs = 8 * kMillisecondNs;
 constexpr std::uint64_t kSilentBits = 0b111;
 constexpr std::int64_t kMaxRoundTripNs = kSecondNs;
 constexpr std::int64_t kMinUnreliableFailureCount = 3;  // Of 64 samples, so about 5% loss.
@@ -35,22 +37,23 @@ void Rotation::review_hosts(std::int64_t now_ns) noexcept {
   }
   if (candidates_.size() < kMinHostCount) candidates_.clear();
   find_responsive_hosts(now_ns);
-  const std::int64_t round_trip_ns =
-      responsive_hosts_.empty() ? 0 : compute_median([](const HostState& host) { return host.round_trip_ns; });
+  round_trip_ns_ = std::max<std::int64_t>(compute_median([](const HostState& host) { return host.round_trip_ns; }), 0);
   sample_timeout_ns_ =
-      2 * round_trip_ns + std::clamp(context_.config.max_age_ns / 2, kMillisecondNs, 5 * kMillisecondNs);
+      2 * round_trip_ns_ + std::clamp(context_.config.max_age_ns / 2, kMillisecondNs, 5 * kMillisecondNs);
   members_.clear();
   if (responsive_hosts_.size() >= kMinHostCount) select_members();
   context_.counters[Counter::kForwardingHosts].set(members_.size());
 }
 
 void Rotation::find_responsive_hosts(std::int64_t now_ns) noexcept {
+  const std::int64_t reference_ns = std::max(compute_median([](const HostState& host) { return host.receipt_ns; }),
+                                             now_ns - kCommonSilencePerHostNs * std::ssize(candidates_));
   responsive_hosts_.clear();
   for (const std::uint32_t index : candidates_) {
     HostState& host = hosts_[index];
     if (host.is_awaited && now_ns - host.sample_ns > sample_timeout_ns_) host.end_sample(true);
     if ((host.failure_bits & kSilentBits) == kSilentBits &&
-        now_ns - host.receipt_ns > kMinSilenceNs + 3 * sample_timeout_ns_) {
+        reference_ns - host.receipt_ns > kMinSilenceNs + 3 * sample_timeout_ns_) {
       set_exclusion(index, &HostState::is_silent, true);
     }
     if (!host.is_silent) responsive_hosts_.push_back(index);
@@ -82,6 +85,7 @@ void Rotation::set_exclusion(std::uint32_t host_index, bool HostState::*reason, 
 }
 
 std::int64_t Rotation::compute_median(std::int64_t (*get_value)(const HostState&)) noexcept {
+  if (responsive_hosts_.empty()) return kNoTimeNs;
   values_.clear();
   for (const std::uint32_t index : responsive_hosts_) values_.push_back(get_value(hosts_[index]));
   const auto median = values_.begin() + (std::ssize(values_) - 1) / 2;

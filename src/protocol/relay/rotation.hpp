@@ -27,6 +27,8 @@ class Rotation {
 
   // Host indexes. Empty if the sender should reach every host directly.
   [[nodiscard]] std::span<const std::uint32_t> get_members() const noexcept { return members_; }
+  // The median host's last, from the sender through it and a reporter.
+  [[nodiscard]] std::int64_t get_round_trip_ns() const noexcept { return round_trip_ns_; }
   // The next host that has had no sample for too long.
   [[nodiscard]] std::optional<std::uint32_t> find_host_to_probe(std::int64_t now_ns) noexcept;
   // For a fragment that host_index gets now: its reporter's address, or 0 if no sample is due.
@@ -53,7 +55,7 @@ class Rotation {
   void find_responsive_hosts(std::int64_t now_ns) noexcept;
   void select_members() noexcept;
   void set_exclusion(std::uint32_t host_index, bool HostState::*reason, bool is_set) noexcept;
-  // Over responsive_hosts_, which is not empty.
+  // Over responsive_hosts_, or kNoTimeNs if that is empty.
   [[nodiscard]] std::int64_t compute_median(std::int64_t (*get_value)(const HostState&)) noexcept;
   [[nodiscard]] std::uint32_t select_reporter(std::uint32_t forwarder_index) noexcept;
 
@@ -63,6 +65,7 @@ class Rotation {
   std::vector<std::uint32_t> responsive_hosts_;  // The candidates that are not silent.
   std::vector<std::uint32_t> members_;
   std::vector<std::int64_t> values_;  // Scratch space of compute_median.
+  std::int64_t round_trip_ns_ = 0;
   std::int64_t sample_timeout_ns_ = 0;
   std::size_t probe_cursor_ = 0;
   std::uint64_t draw_count_ = 0;

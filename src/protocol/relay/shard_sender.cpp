@@ -9,7 +9,10 @@ constexpr std::int64_t kReviewIntervalNs = kMillisecondNs;
 constexpr int kMaxProbesPerReview = 4;
 // A forwarder makes one send for each host, so batching adds a delay of the same order as forwarding does.
 constexpr std::int64_t kBatchIntervalPerHostNs = 8 * kMicrosecondNs;
-constexpr std::int64_t kMaxBatchIntervalNs = 500 * kMicrosecondNs;
+constexpr std::int64_t kMaxIdleBatchIntervalNs = 500 * kMicrosecondNs;
+constexpr std::int64_t kMaxBatchIntervalNs = 2 * kMillisecondNs;
+// Each shard costs every host a send and a receive, whose fixed cost is that of copying several kilobytes.
+constexpr std::size_t kMinShardSize = 8000;
 
 std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) noexcept {
   return (dividend + divisor - 1) / divisor;
@@ -20,7 +23,8 @@ std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) noexce
 BatchLayout select_layout(const DatagramBatch& batch, std::size_t max_datagram_size,
                           std::size_t max_data_shard_count) noexcept {
   const std::size_t fragment_count = divide_rounding_up(batch.bytes.size(), max_datagram_size - sizeof(FragmentHeader));
-  const std::size_t data_count = std::clamp<std::size_t>(max_data_shard_count, 1, fragment_count);
+  const std::size_t data_count =
+      std::max<std::size_t>(std::min({max_data_shard_count, fragment_count, batch.bytes.size() / kMinShardSize}), 1);
   return {.batch_size = static_cast<std::uint16_t>(batch.bytes.size()),
           .datagram_size = static_cast<std::uint16_t>(batch.datagram_size),
           .data_shard_count = static_cast<std::uint8_t>(data_count),
@@ -63,7 +67,10 @@ void ShardSender::poll(std::int64_t now_ns) noexcept {
 
 std::int64_t ShardSender::get_batch_interval_ns() const noexcept {
   const ClusterConfig& config = context_.config;
-  return std::min({kBatchIntervalPerHostNs * std::ssize(config.hosts), kMaxBatchIntervalNs, config.max_age_ns / 8});
+  const std::int64_t idle_ns = std::min(kBatchIntervalPerHostNs * std::ssize(config.hosts), kMaxIdleBatchIntervalNs);
+  // A forwarder cannot join batches, so one that falls behind catches up only if they become fewer.
+  return std::max(std::min(idle_ns, config.max_age_ns / 8),
+                  std::min(rotation_.get_round_trip_ns() / 8, kMaxBatchIntervalNs));
 }
 
 void ShardSender::send_batch(const DatagramBatch& batch, std::int64_t now_ns) noexcept {
