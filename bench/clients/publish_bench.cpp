@@ -18,12 +18,16 @@ using namespace furlong;
 constexpr std::size_t kTradeCount = 1 << 18;
 constexpr std::int64_t kDurationNs = kSecondNs / 2;
 
+std::int64_t read_wall_clock_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 struct CppInterface {
   static constexpr const char* kName = "C++";
   Publisher publisher;
 
   explicit CppInterface(const char* config_path) : publisher({.config_path = config_path}) {
-    while (!publisher.is_ready()) publisher.publish_heartbeat(get_time_ns());
+    while (!publisher.is_ready()) publisher.publish_heartbeat(get_time_ns(), read_wall_clock_ns());
   }
   bool publish(std::span<const Update> updates, std::int64_t feed_time_ns) {
     return publisher.publish(updates, get_time_ns(), feed_time_ns) == PublishResult::kAccepted;
@@ -43,7 +47,7 @@ struct CInterface {
       : publisher(furlong_publisher_open(config_path, nullptr, &error), furlong_publisher_close) {
     if (!publisher) throw std::runtime_error(error.message);
     while (!furlong_publisher_is_ready(publisher.get())) {
-      furlong_publisher_publish_heartbeat(publisher.get(), furlong_get_time_ns());
+      furlong_publisher_publish_timed(publisher.get(), nullptr, 0, furlong_get_time_ns(), read_wall_clock_ns());
     }
   }
   static const FurlongUpdate* get_data(std::span<const Update> updates) {
@@ -107,8 +111,7 @@ void measure_interface(const char* config_path, std::span<const Update> trades, 
   constexpr std::uint64_t kPacketMessageCount = 32;
   const std::vector<std::uint16_t> update_counts = draw_update_counts(workload);
   Interface interface(config_path);
-  const std::int64_t session_start_ns =
-      std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  const std::int64_t session_start_ns = read_wall_clock_ns();
   const std::int64_t wall_offset_ns = session_start_ns - get_time_ns();
   bool is_accepted =
       workload.call == Call::kUnsequenced

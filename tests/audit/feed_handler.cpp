@@ -90,6 +90,7 @@ class LineReader {
     std::memcpy(&datagram_, unread_bytes_.data(), size);
     const DatagramHeader& header = datagram_.header;
     return size == sizeof header + header.update_count * sizeof(FurlongUpdate) &&
+           header.magic_and_version == DatagramHeader{}.magic_and_version &&
            (header.type == kRecordsType || header.type == kSnapshotType) &&
            header.checksum == compute_checksum(&datagram_, size);
   }

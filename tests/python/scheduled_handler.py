@@ -1,8 +1,9 @@
 """A feed handler that uses the C API. Message N has the feed time START_NS + N ms, and is a pure function of N.
 
-Usage: scheduled_handler.py LIBRARY CONFIG HOST sequenced|unsequenced START_NS DELAY_MS
-It joins the feed at the current message. A line "delay MS" on standard input changes the delay of its feed, and
-"lose COUNT" loses the next messages.
+Usage: scheduled_handler.py LIBRARY CONFIG HOST sequenced|rewinding|unsequenced START_NS DELAY_MS
+Unless it rewinds, it joins the feed at the current message. A line "delay MS" on standard input changes the delay of
+its feed, and "lose COUNT" loses the next messages.
+"gap 0" states a loss without a jump in the sequence, and "snapshots 0" or "snapshots 1" selects whether it loads any.
 """
 
 import ctypes
@@ -43,9 +44,9 @@ class Handler:
         self.handle = ctypes.c_void_p(self.library.furlong_publisher_open(config_path.encode(), host.encode(), error))
         if not self.handle:
             sys.exit(error.value.decode())
-        self.is_sequenced = feed_kind == "sequenced"
+        self.is_sequenced = self.loads_snapshots = feed_kind != "unsequenced"
         self.start_ns, self.delay_ms = int(start_ns), int(delay_ms)
-        self.next_sequence = max(self.get_due_sequence(), 2)
+        self.next_sequence = 1 if feed_kind == "rewinding" else self.get_due_sequence()
 
     def call_library(self, name, *arguments):
         return getattr(self.library, f"furlong_publisher_{name}")(self.handle, *arguments) & 0xFF
@@ -56,7 +57,7 @@ class Handler:
     def publish_message(self, sequence):
         feed_time_ns = self.start_ns + sequence * MESSAGE_INTERVAL_NS
         arrival_time_ns = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-        is_refresh_due = not self.is_sequenced and sequence % REFRESH_INTERVAL == 0
+        is_refresh_due = sequence == 1 if self.is_sequenced else sequence % REFRESH_INTERVAL == 0
         updates = make_events(sequence) + (make_state(sequence) if is_refresh_due else [])
         records = ctypes.create_string_buffer(b"".join(updates))
         if self.is_sequenced:
@@ -76,14 +77,17 @@ class Handler:
         if name == "delay":
             self.delay_ms = int(value)
             return
+        if name == "snapshots":
+            self.loads_snapshots = value == "1"
+            return
         self.next_sequence += int(value)
-        if not self.is_sequenced:
+        if name == "gap" or not self.is_sequenced:
             self.call_library("publish_feed_gap")
 
     def run_until_input_ends(self):
         with open(0, "rb", buffering=0) as commands:
             while not self.call_library("is_segment_removed"):
-                if self.is_sequenced and self.call_library("needs_snapshot"):
+                if self.loads_snapshots and self.next_sequence > 1 and self.call_library("needs_snapshot"):
                     self.load_snapshot()
                 for sequence in range(self.next_sequence, self.get_due_sequence() + 1):
                     self.publish_message(sequence)

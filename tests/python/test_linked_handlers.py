@@ -21,7 +21,7 @@ class Handlers:
 
     def __init__(self, cluster, build_directory, feed_kind):
         self.cluster = cluster
-        self.start_ns = time.time_ns() - 1000 * MESSAGE_INTERVAL_NS
+        self.start_ns = time.time_ns() - 5000 * MESSAGE_INTERVAL_NS
         self.command = [sys.executable, Path(__file__).with_name("scheduled_handler.py"),
                         build_directory / "src/c_api/libfurlong_publisher.so", cluster.config_path]
         self.feed_kind = feed_kind
@@ -164,6 +164,36 @@ def test_state_is_valid_again_after_a_loss_and_a_reset(handlers, hosts):
     handlers.newest_sequences.clear()
     handlers.run_until(lambda: reset.poll() == 0)
     handlers.expect_fresh(*HOST_NAMES)
+
+
+@pytest.mark.parametrize("feed_kind", ["rewinding"])
+@pytest.mark.parametrize("hosts", [["alpha", "beta"], ["beta", "alpha"]], ids="-".join)
+@pytest.mark.parametrize("interval_seconds", [0, 0.01, 0.2])
+def test_loss_that_both_handlers_state_is_a_feed_gap(handlers, hosts, interval_seconds):
+    handlers.start_both_handlers()
+    for host in hosts:
+        handlers.send_command(host, "snapshots 0")
+    for host in hosts:
+        handlers.send_command(host, "gap 0")
+        time.sleep(interval_seconds)
+    handlers.run_until(lambda: "FEED_GAP" in handlers.gap_causes["gamma"])
+    handlers.expect_nothing_fresh()
+    handlers.send_command("beta", "snapshots 1")
+    handlers.expect_fresh(*HOST_NAMES)
+
+
+@pytest.mark.xfail(reason="rewind-displaces-valid-stream", raises=AssertionError)
+@pytest.mark.parametrize("feed_kind", ["sequenced"])
+def test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid(handlers):
+    handlers.start_handler("alpha")
+    handlers.expect_fresh("gamma")
+    handlers.gap_causes["gamma"].clear()
+    handlers.feed_kind = "rewinding"
+    handlers.start_handler("beta")
+    handlers.run_until(lambda: any(handlers.cluster.get_counter(host, "publisher", "is_standby_ready")
+                                   for host in ("alpha", "beta")))
+    handlers.run_for(0.5)
+    assert handlers.gap_causes["gamma"] == []
 
 
 @pytest.mark.parametrize("feed_kind", ["unsequenced"])
