@@ -55,6 +55,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [One loop for each role, over a two-way transport](host-loop.md)
 - [A relay joins what it receives before it forwards it](relay-batching.md)
 - [Leaving a slow relay](relay-selection.md)
+- [A rotation of forwarding hosts](relay-rotation.md)
 - [A redundant path only ever helps](redundant-paths.md)
 - [Mirroring](mirroring.md)
 - [Finding differing copies under a mirror](stream-digest.md)
