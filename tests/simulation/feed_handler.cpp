@@ -231,6 +231,9 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   };
   const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
   if (context_.random.draw_percent(40)) {
+    // The publisher keeps that loss for the session start, which another run may reuse.
+    if (context_.host.get_publisher()->get_admission().get_position().session_id != position.session_id)
+      has_loss_before_session_ = true;
     batch.arrival_time_ns += kSecondNs;
     publish_messages(item, batch);
   } else {
