@@ -19,4 +19,8 @@ subscriber that gets no gap. The other has larger entries and a region that move
 That test found one rule that was not written down: a reader takes a record with an instrument id beyond the table for a damaged one, so a control record's id must be 0.
 Writing it also showed that a writer compared the whole geometry before it kept a file, so any added field would have cost a gap.
 
+**The model check can shrink unnoticed.** It stops choosing values once a word has been loaded six times. One more read of the header before a first snapshot cut
+`symbol_changed_filtered` from 48.7M executions to 1,679, and every test still passed. Only its run time showed that. The read is now skipped where it has no effect,
+and `SearchReachesTheEntriesOfAFirstSnapshot` fails if the search collapses again.
+
 **Not covered.** New kinds of updates, as opposed to control records, and a new writer that appends a region to an existing file.

@@ -103,7 +103,8 @@ bool SegmentAttachment::is_repeated_generation(const StreamState& state,
 }
 
 void SegmentAttachment::prepare_snapshot(const StreamState& reader_state) noexcept {
-  if (view_ && is_repeated_generation(view_->read_last_state(), reader_state)) record_unread_state(reader_state);
+  if (!view_ || !precedes(last_state_, reader_state)) return;
+  if (is_repeated_generation(view_->read_last_state(), reader_state)) record_unread_state(reader_state);
 }
 
 void SegmentAttachment::read_first_generation() noexcept {

@@ -228,6 +228,13 @@ TEST_P(WeakMemoryRace, ReaderIsExactInEveryExecution) {
 
 INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, testing::ValuesIn(list_sharded_races()), testing::PrintToStringParamName());
 
+// WeakMemory ends an execution's choices once it has loaded one word too often. So further reads of the header before a
+// snapshot would leave the snapshot unexplored, and fail no other test: this race then has about 90 executions.
+TEST(WeakMemory, SearchReachesTheEntriesOfAFirstSnapshot) {
+  const WeakRace weak_race{{"state_installed", {}, 16, nullptr, define_one, install_later_state}};
+  EXPECT_GT(explore_race(weak_race, std::nullopt).execution_count, 6000U);
+}
+
 TEST(WeakMemory, ShardsPartitionTheExecutions) {
   WeakRace weak_race{{"entry_overwritten", {}, 16, nullptr, define_one, publish_trade}, 3};
   const std::size_t expected_count = explore_race(weak_race, std::nullopt).execution_count;
