@@ -281,7 +281,8 @@ void FeedHandler::poll_snapshot_channel(const FeedItem& item, bool is_published,
       progress != progress_.end() && context_.host.get_publisher()->needs_snapshot()) {
     progress->second.snapshot_sequence.reset();
   }
-  if (!has_kind(FaultKind::kHandlerSnapshots) || !item.is_true || now_ns < next_snapshot_ns_ ||
+  if (!has_kind(FaultKind::kHandlerSnapshots) || !item.is_true ||
+      now_ns < std::max(next_snapshot_ns_, context_.truth.snapshots_suspended_until_ns) ||
       item.run_index != feed.get_run_index() || !random.draw_percent(50)) {
     return;
   }

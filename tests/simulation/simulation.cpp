@@ -219,6 +219,7 @@ void run_constant_faults(World& world) {
   start_constant_feed_faults(world, end_ns);
   world.run_for(kConstantFaultHalfNs / 3);
   world.feed_operator.suspend_until(end_ns + kSettlingNs);
+  world.truth.snapshots_suspended_until_ns = end_ns;  // Like a reset, each one starts an epoch.
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
   const FeedCoverage earlier_coverage = world.hosts.back()->get_position().coverage;
