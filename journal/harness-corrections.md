@@ -1,6 +1,6 @@
 # Corrections of the scenario harness
 
-Neither correction is a gain of the product. The branch `baseline-harness` is 27ef8a3 with only the harness's commits, so that a comparison has the same harness on both sides.
+No correction is a gain of the product. The branch `baseline-harness` is 27ef8a3 with only the harness's commits, so that a comparison has the same harness on both sides.
 
 | On `baseline-harness` | Change |
 |---|---|
@@ -10,6 +10,7 @@ Neither correction is a gain of the product. The branch `baseline-harness` is 27
 | 28b9d38 | Run a scenario on separate machines, and show where its time goes |
 | 3514d5a | Add scenarios for narrow unicast links, paused threads and the limits |
 | 3c32ad4 | Keep the scenario for real machines apart from the emulated ones |
+| a8b678f | Round scenarios' feed times to a small part of max_age |
 
 ## The tap stalled the feed
 
@@ -28,6 +29,12 @@ The feeder overwrote each `source_time_ns`, so that a reader could take its late
 
 A repetition of the file advances its source times by its duration, because a publisher treats a step back as a restarted source. The generator's own source times are still its schedule,
 in ns, so a codec must also be judged on real ticks (`--feed`). A conflating reader's latency is now the age of a change's last update, where it was that of its quote.
+
+## Feed times were rounded to 1 ms
+
+Two lines, or two linked handlers, must give an update the same feed time, so the feeder rounds its scheduled time down. Once [an age counted from the feed time](feed-rules.md), a step of 1 ms
+made every reader of `deployed` stale 5,000 times in 5 s. The step is now 10% of `max_age` for a line and 2% for a linked handler. A finer one would split more sends.
+The baseline below predates this change.
 
 ## The new baseline
 

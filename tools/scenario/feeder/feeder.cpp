@@ -6,14 +6,6 @@
 #include <utility>
 
 namespace furlong::scenario {
-namespace {
-
-// The updates of one batch have one feed time, so a feed time that follows the schedule needs a coarse resolution.
-constexpr std::int64_t kFeedTimeResolutionNs = kMillisecondNs;
-
-std::int64_t truncate_time_ns(std::int64_t time_ns) noexcept { return time_ns - time_ns % kFeedTimeResolutionNs; }
-
-}  // namespace
 
 Feeder::Feeder(const FeedSchedule& schedule, FeedSink& sink, RecordWriter<FeederHeader>& records,
                const FeederOptions& options)
@@ -101,7 +93,7 @@ void Feeder::send_due_updates() {
   const std::size_t max_count = std::min<std::uint64_t>(batch_.size(), end_index_ - cursor.get_index());
   std::int64_t due_time_ns = is_paced_ ? now_ns_ : INT64_MAX;
   if (!options_.is_only_source) {
-    due_time_ns = std::min(due_time_ns, truncate_time_ns(cursor.get_time_ns()) + kFeedTimeResolutionNs - 1);
+    due_time_ns = std::min(due_time_ns, truncate_time_ns(cursor.get_time_ns()) + options_.feed_time_resolution_ns - 1);
   }
   Update* const batch = batch_.data();
   std::int64_t* const times_ns = scheduled_times_ns_.data();

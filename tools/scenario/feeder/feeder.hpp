@@ -20,6 +20,9 @@ struct FeederOptions {
   // of the schedule, on which all feeders agree.
   bool is_only_source = false;
   bool answers_clock_probes = false;
+  // Of a feed time that follows the schedule. The updates of a batch have one feed time, so this limits a batch's span,
+  // and a publisher that counts ages from the feed time adds up to this much.
+  std::int64_t feed_time_resolution_ns = 20 * kMicrosecondNs;
   std::int64_t handover_timeout_ns = 0;   // How long an active publisher waits for a standby after a stop request.
   std::int64_t idle_sleep_ns = 0;         // 0: spin.
   std::int64_t min_send_interval_ns = 0;  // For a network that limits packets rather than bytes.
@@ -39,6 +42,9 @@ class Feeder {
  private:
   void read_clock() noexcept;
   void set_state(FeederState state) noexcept { store_word(header_.state, static_cast<std::int64_t>(state)); }
+  [[nodiscard]] std::int64_t truncate_time_ns(std::int64_t time_ns) const noexcept {
+    return time_ns - time_ns % options_.feed_time_resolution_ns;
+  }
   void start_trace();
   [[nodiscard]] bool is_trace_finished() const noexcept;
   void send_due_updates();

@@ -47,6 +47,9 @@ void add_options(CLI::App& app, CommandOptions& options) {
                  "The wall clock minus the oracle's; all feeders of a session need the same");
   app.add_option("--min-send-interval-ns", options.feeder.min_send_interval_ns,
                  "Sleeps this long after a send, unless late");
+  app.add_option("--feed-time-resolution-ns", options.feeder.feed_time_resolution_ns,
+                 "An even number; all feeders of a session need the same")
+      ->check(CLI::PositiveNumber);
   app.add_option("--idle-sleep-ns", options.feeder.idle_sleep_ns, "Sleeps this long when nothing is due");
   app.add_option("--handover-timeout-ns", options.feeder.handover_timeout_ns,
                  "Hands over at SIGTERM, for at most this long");

@@ -153,6 +153,9 @@ class Cluster:
     def make_feeder_command(self, plan: ProcessPlan) -> list[str]:
         command = [self.get_program("furlong_scenario_feeder"), *self.trace.feeder_options, *self.session_options]
         command.append(f"--schedule={self.trace.schedule_path}")
+        # Each step of the feed time ends a batch, and a send costs more than a linked call.
+        resolution_ns = min(get_max_age_ns(self.scenario) // (10 if self.is_udp_feed else 50), MILLISECOND_NS)
+        command.append(f"--feed-time-resolution-ns={resolution_ns - resolution_ns % 2}")
         if not self.is_udp_feed and len(self.topology.list_hosts("publisher")) > 1:
             command.append(f"--handover-timeout-ns={SECOND_NS}")
         if self.start_time_ns:
