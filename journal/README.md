@@ -34,6 +34,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)
 - [Whole feed events](feed-events.md)
+- [Spans of updates, and a subscriber without a table](update-spans.md)
 - [Conflation in the subscriber](conflation.md)
 - [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)
 - [Adding a symbol to a running subscriber](changing-subscriptions.md)

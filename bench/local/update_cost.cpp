@@ -7,6 +7,7 @@
 #include "common/processes.hpp"
 #include "common/workload.hpp"
 #include "feed/feed_factory.hpp"
+#include "furlong/furlong.h"
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
 #include "node/node.hpp"
@@ -70,16 +71,96 @@ struct Cost {
   double subscriber_ns = 0;
 };
 
+struct Interface {
+  bool is_c = false;
+  bool takes_spans = false;
+  bool is_updates_only = false;
+};
+
+// A subscriber that sums one word of each update.
+class Reader {
+ public:
+  Reader(const SubscriberOptions& options, const Interface& interface) : takes_spans_(interface.takes_spans) {
+    if (!interface.is_c) {
+      subscriber_.emplace(options);
+      return;
+    }
+    std::vector<const char*> symbols(options.symbols.size());
+    std::ranges::transform(options.symbols, symbols.begin(), &std::string::c_str);
+    const FurlongSubscriberOptions c_options{.stream = options.stream.c_str(),
+                                             .symbols = symbols.data(),
+                                             .symbol_count = symbols.size(),
+                                             .directory = options.directory.c_str(),
+                                             .max_age_ns = options.max_age_ns,
+                                             .updates_only = options.updates_only};
+    FurlongError error;
+    c_subscriber_.reset(furlong_subscriber_open(&c_options, &error));
+    if (!c_subscriber_) throw std::runtime_error(error.message);
+  }
+
+  // Returns the sequence after the poll.
+  std::uint64_t poll() {
+    if (c_subscriber_) return poll_c_subscriber();
+    takes_spans_ ? subscriber_->poll(SpanHandler{*this}) : subscriber_->poll(*this);
+    return subscriber_->get_sequence();
+  }
+  [[nodiscard]] bool is_live() const {
+    return c_subscriber_ ? furlong_subscriber_get_status(c_subscriber_.get()) == FURLONG_STATUS_LIVE
+                         : subscriber_->get_status() == Status::kLive;
+  }
+  void on_update(const Update& update, const Delivery& delivery) noexcept {
+    checksum += update.payload_words[0];
+    fresh_until_ns_ = delivery.fresh_until_ns;
+  }
+
+  std::uint64_t checksum = 0;
+
+ private:
+  struct SpanHandler {
+    Reader& reader;
+    void on_updates(const UpdateSpan& span) const noexcept { reader.add_span(span.updates, span.fresh_until_ns); }
+  };
+
+  template <typename Entry>
+  void add_span(std::span<const Entry> entries, std::int64_t fresh_until_ns) noexcept {
+    std::uint64_t sum = 0;
+    for (const Entry& entry : entries) sum += static_cast<std::uint64_t>(entry.update.quote.bid_price);
+    checksum += sum;
+    fresh_until_ns_ = fresh_until_ns;
+  }
+  std::uint64_t poll_c_subscriber() {
+    FurlongHandler handler{.context = this};
+    if (takes_spans_) {
+      handler.on_updates = [](void* reader, const FurlongUpdateSpan* span) {
+        static_cast<Reader*>(reader)->add_span(std::span(span->updates, span->update_count), span->fresh_until_ns);
+      };
+    } else {
+      handler.on_update = [](void* reader, const FurlongUpdate* update, const FurlongDelivery*) {
+        static_cast<Reader*>(reader)->checksum += static_cast<std::uint64_t>(update->quote.bid_price);
+      };
+    }
+    furlong_subscriber_poll(c_subscriber_.get(), &handler);
+    return furlong_subscriber_get_sequence(c_subscriber_.get());
+  }
+
+  bool takes_spans_;
+  std::optional<Subscriber> subscriber_;
+  std::unique_ptr<FurlongSubscriber, decltype(&furlong_subscriber_close)> c_subscriber_{nullptr,
+                                                                                        &furlong_subscriber_close};
+  std::int64_t fresh_until_ns_ = 0;  // Keeps the compiler from removing the deadline's computation.
+};
+
 class Stream {
  public:
   // No subscribed_ids means every instrument.
-  explicit Stream(const std::vector<std::uint32_t>& subscribed_ids = {})
-      : is_subscribed_(kInstrumentCount, subscribed_ids.empty()), subscriber_(make_options(subscribed_ids)) {
+  explicit Stream(const Interface& interface, const std::vector<std::uint32_t>& subscribed_ids = {})
+      : is_subscribed_(kInstrumentCount, subscribed_ids.empty()),
+        reader_(make_options(subscribed_ids, interface), interface) {
     for (const std::uint32_t instrument_id : subscribed_ids) is_subscribed_[instrument_id] = true;
     wait_until("the stream", [&] {
       publisher_.publish_heartbeat(get_time_ns());
-      subscriber_.poll(*this);
-      return subscriber_.get_status() == Status::kLive;
+      reader_.poll();
+      return reader_.is_live();
     });
   }
 
@@ -93,18 +174,13 @@ class Stream {
           publisher_.publish(updates.subspan(index, std::min(call_size, updates.size() - index)), get_time_ns()));
     }
     const std::int64_t published_ns = get_time_ns();
-    while (subscriber_.get_sequence() < publisher_.get_sequence()) subscriber_.poll(*this);
+    for (std::uint64_t sequence = 0; sequence < publisher_.get_sequence();) sequence = reader_.poll();
     const std::int64_t end_ns = get_time_ns();
     for (const Update& update : updates)
-      checksum_ -= is_subscribed_[update.instrument_id] ? update.payload_words[0] : 0;
-    if (checksum_ != 0) throw std::runtime_error("the subscriber received other updates than were published");
+      reader_.checksum -= is_subscribed_[update.instrument_id] ? update.payload_words[0] : 0;
+    if (reader_.checksum != 0) throw std::runtime_error("the subscriber received other updates than were published");
     const auto count = static_cast<double>(updates.size());
     return {static_cast<double>(published_ns - start_ns) / count, static_cast<double>(end_ns - published_ns) / count};
-  }
-
-  void on_update(const Update& update, const Delivery& delivery) noexcept {
-    checksum_ += update.payload_words[0];
-    fresh_until_ns_ = delivery.fresh_until_ns;
   }
 
  private:
@@ -118,8 +194,10 @@ class Stream {
                        .ring_slots = 1U << 20U}},
             .feed_clock = FeedClock::kArrival};
   }
-  [[nodiscard]] SubscriberOptions make_options(const std::vector<std::uint32_t>& subscribed_ids) const {
+  [[nodiscard]] SubscriberOptions make_options(const std::vector<std::uint32_t>& subscribed_ids,
+                                               const Interface& interface) const {
     SubscriberOptions options{.stream = "bench", .directory = directory_.get_host_path(0), .max_age_ns = kSecondNs};
+    options.updates_only = interface.is_updates_only && subscribed_ids.empty();
     for (const std::uint32_t instrument_id : subscribed_ids) options.symbols.push_back(make_symbol_text(instrument_id));
     return options;
   }
@@ -127,9 +205,7 @@ class Stream {
   SharedMemoryDirectory directory_{"/dev/shm"};
   std::vector<bool> is_subscribed_;
   Publisher publisher_{make_config(), "host"};
-  Subscriber subscriber_;
-  std::uint64_t checksum_ = 0;
-  std::int64_t fresh_until_ns_ = 0;  // Keeps the compiler from removing the deadline's computation.
+  Reader reader_;
 };
 
 // The lower quartile, because a round is slower while another thread shares its core.
@@ -144,11 +220,12 @@ void print_costs(const std::string& name, int round_count, const std::function<C
              get_quartile(&Cost::subscriber_ns));
 }
 
-void run_case(const std::string& name, const Workload& workload, std::size_t call_size) {
+void run_case(const std::string& name, const Workload& workload, std::size_t call_size, const Interface& interface) {
   const Updates opening = make_opening();
-  if (name == "opening") return print_costs(name, 9, [&] { return Stream().run_round(opening, 30); });
+  if (name == "opening") return print_costs(name, 9, [&] { return Stream(interface).run_round(opening, 30); });
   if (name == "filtered-opening") {
-    return print_costs(name, 9, [&] { return Stream(workload.select_instruments(400)).run_round(opening, 30); });
+    return print_costs(name, 9,
+                       [&] { return Stream(interface, workload.select_instruments(400)).run_round(opening, 30); });
   }
   const std::map<std::string, std::uint32_t> subscribed_counts{
       {"zipf", 0},        {"hot", 0},          {"events", 0},         {"filtered-events", 400}, {"after-gap", 0},
@@ -157,7 +234,7 @@ void run_case(const std::string& name, const Workload& workload, std::size_t cal
   const bool is_file = match == subscribed_counts.end();
   Updates traffic = is_file ? read_traffic(name) : make_traffic(workload, name == "hot");
   if (!is_file && name.ends_with("events")) group_into_events(traffic);
-  Stream stream(workload.select_instruments(is_file ? 0 : match->second));
+  Stream stream(interface, workload.select_instruments(is_file ? 0 : match->second));
   if (name == "after-gap") stream.publish_feed_gap();
   stream.run_round(opening, call_size);
   if (name == "one-invalid") stream.run_round(Updates{make_invalidation(0, 1, kStatusValid)}, call_size);
@@ -178,9 +255,13 @@ int main(int argument_count, char** arguments) try {
   app.add_option("cases", cases, "Names of cases, or feed files");
   app.add_option("--batch", options.max_batch_size, "Updates in one publish call")->check(CLI::Range(1, 1024));
   app.add_option("--seed", options.seed);
+  Interface interface;
+  app.add_flag("--c", interface.is_c, "Subscribe through the C API");
+  app.add_flag("--spans", interface.takes_spans, "Use on_updates instead of on_update");
+  app.add_flag("--updates-only", interface.is_updates_only, "Keep no states, unless the case has a filter");
   CLI11_PARSE(app, argument_count, arguments);
   const Workload workload(options);
-  for (const std::string& name : cases) run_case(name, workload, options.max_batch_size);
+  for (const std::string& name : cases) run_case(name, workload, options.max_batch_size, interface);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", arguments[0], error.what());
   return 1;

@@ -52,6 +52,26 @@ struct Delivery {
   [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
 };
 
+// An element of an UpdateSpan.
+struct alignas(64) DeliveredUpdate {
+  Update update;
+  std::uint64_t sequence;
+  std::int64_t origin_time_ns;  // Furlong's own: it is on the publisher's clock.
+  InstrumentHandle instrument;
+  bool is_event_end;  // As in a Delivery.
+};
+static_assert(sizeof(DeliveredUpdate) == 64);
+
+// Consecutive subscribed updates, in the subscriber's own buffer. Either all of them can be fresh, or none.
+struct UpdateSpan {
+  std::span<const DeliveredUpdate> updates;  // Not empty. Valid during the callback.
+  Epoch epoch;
+  std::int64_t fresh_until_ns = kNeverFreshNs;  // Until then, every update is fresh.
+  ClockFunction clock = &get_time_ns;
+
+  [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
+};
+
 // What accompanies an instrument's state in a conflating subscriber's on_change. It merges all of the instrument's
 // updates from first_sequence to `sequence`, and no other came since its previous change. The state is exact as of
 // Subscriber::get_sequence(), and fresh_until_ns is that state's deadline, however old the last update is.

@@ -185,6 +185,10 @@ typedef struct FurlongSubscriberOptions {
   // The updates after this position precede the first snapshot, or are a gap. A zero epoch: start at the snapshot.
   FurlongEpoch start_after_epoch;
   uint64_t start_after_sequence;
+  bool updates_only;  // Faster, but queries of an instrument answer only between a snapshot and the next update.
+  // Set it to sizeof(FurlongSubscriberOptions). Later releases add fields after it, and read only as many as it covers.
+  // 0: the struct ends here.
+  size_t struct_size;
 } FurlongSubscriberOptions;
 
 typedef struct FurlongDelivery {
@@ -194,6 +198,22 @@ typedef struct FurlongDelivery {
   bool is_event_end;       // It is the last update of its feed event that this subscriber receives.
   int64_t fresh_until_ns;  // On furlong_get_time_ns().
 } FurlongDelivery;
+
+typedef struct FurlongDeliveredUpdate {
+  FurlongUpdate update;
+  uint64_t sequence;
+  int64_t origin_time_ns;  // Furlong's own.
+  FurlongInstrument instrument;
+  bool is_event_end;
+} FurlongDeliveredUpdate;
+
+// At least one consecutive update. All of them are fresh while furlong_get_time_ns() <= fresh_until_ns.
+typedef struct FurlongUpdateSpan {
+  const FurlongDeliveredUpdate* updates;
+  size_t update_count;
+  FurlongEpoch epoch;
+  int64_t fresh_until_ns;
+} FurlongUpdateSpan;
 
 // It merges all of an instrument's updates from first_sequence to delivery.sequence.
 typedef struct FurlongChange {
@@ -235,6 +255,7 @@ typedef struct FurlongHandler {
   void (*on_status)(void* context, FurlongStatus status);
   void (*on_change)(void* context, const FurlongInstrumentState* state, const FurlongChange* change);
   void (*on_event_end)(void* context);  // Follows the last subscribed update of each feed event.
+  void (*on_updates)(void* context, const FurlongUpdateSpan* span);  // Instead of on_update.
 } FurlongHandler;
 
 // Returns NULL on failure, and then fills `error` unless that is NULL. A segment that does not exist yet is not a
@@ -304,6 +325,9 @@ const char* furlong_subscriber_get_symbol(const FurlongSubscriber* subscriber, F
 uint32_t furlong_subscriber_get_instrument_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 FurlongEpoch furlong_subscriber_get_epoch(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+// Writes the start_after_epoch, and returns the start_after_sequence, with which a later subscriber continues.
+uint64_t furlong_subscriber_get_resume_position(const FurlongSubscriber* subscriber,
+                                                FurlongEpoch* epoch) FURLONG_NOEXCEPT;
 int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Writes why the subscriber is not live or lacks the state of an instrument, and otherwise an empty text. It is
 // truncated to text_size bytes with the NUL. Returns `text`.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -46,6 +47,10 @@ struct SubscriberOptions {
   // The updates after this position precede the first snapshot, which includes them, and are not fresh. Those that the
   // ring no longer has are a gap. A zero epoch: start at the snapshot.
   ReaderPosition start_after;
+  // For a subscriber of every instrument that keeps its own state: saves a third of an update's cost, by not applying
+  // it to the subscriber's table. Off, because queries of an instrument are then empty except between a snapshot and
+  // the next update (journal/update-spans.md).
+  bool updates_only = false;
 };
 
 // Reads one stream from this host's segment. It has no thread and no socket, and the writer never waits for it.
@@ -63,6 +68,7 @@ class Subscriber {
   // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` defines any of
   //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status),
   //   on_event_end(), which follows the last subscribed update of each feed event.
+  // Instead of on_update it may define on_updates(const UpdateSpan&), which takes several at a time.
   // The state includes an update's whole feed event when its callback runs. A callback may query the subscriber;
   // polling it throws std::logic_error. If a callback throws, the next poll continues with the event after it. If an
   // update expires before its callback returns, or the state before the next poll or wait, on_status follows with
@@ -132,8 +138,7 @@ class Subscriber {
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
     // One copy and one return statement: a second copy would wait for the store of valid_fields.
     static constexpr InstrumentState kEmpty;
-    const InstrumentState& source =
-        instrument.index < batch_->instrument_count ? get_batch().instruments[instrument.index].state : kEmpty;
+    const InstrumentState& source = has_state(instrument) ? batch_->instruments[instrument.index].state : kEmpty;
     InstrumentState state = source;
     state.valid_fields = detail::get_valid_fields(source, batch_->feed_gap);
     return state;
@@ -143,7 +148,7 @@ class Subscriber {
   [[nodiscard]] std::optional<UserValue> get_last_user_value(InstrumentHandle instrument,
                                                              std::uint32_t kind_index) const noexcept {
     const detail::UserValueTable* const values = get_batch().user_values;
-    if (values == nullptr || kind_index >= values->get_kind_count() || instrument.index >= batch_->instrument_count ||
+    if (values == nullptr || kind_index >= values->get_kind_count() || !has_state(instrument) ||
         (batch_->instruments[instrument.index].state.user_kinds >> kind_index & 1U) == 0) {
       return std::nullopt;
     }
@@ -159,6 +164,9 @@ class Subscriber {
   // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_position().sequence; }
+  // The start_after with which a later subscriber continues: every update up to it has been delivered or reported as a
+  // gap. Unlike get_sequence, it does not include the undelivered rest of an event.
+  [[nodiscard]] ReaderPosition get_resume_position() const noexcept;
   [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
   // With `conflate`: queues a subscribed instrument for on_change although it has not changed. A program can thus
   // spread work on many instruments, such as quoting again after kStale, over later polls. If on_change requests an
@@ -208,6 +216,13 @@ class Subscriber {
 
   template <typename Handler>
   std::size_t deliver_updates(Handler& handler);
+  template <typename Handler>
+  std::size_t deliver_spans(Handler& handler);
+  template <typename Handler>
+  void deliver_past_update(Handler& handler);
+  // Calls `deliver`, and then on_event_end if is_event_end.
+  template <typename Handler, typename Deliver>
+  static void deliver_with_event_end(detail::PollBatch& batch, Handler& handler, bool is_event_end, Deliver deliver);
 
   // Every query of what an update changes goes through one of these. Only get_batch has exact instrument states.
   [[nodiscard]] const detail::PollBatch& get_position() const noexcept {
@@ -219,10 +234,13 @@ class Subscriber {
     return *batch_;
   }
 
+  [[nodiscard]] bool has_state(InstrumentHandle instrument) const noexcept {
+    return instrument.index < get_batch().instrument_count && batch_->has_states;
+  }
   [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
                                                         std::uint8_t field) const noexcept {
-    if (instrument.index >= batch_->instrument_count) return nullptr;
-    const InstrumentState& state = get_batch().instruments[instrument.index].state;
+    if (!has_state(instrument)) return nullptr;
+    const InstrumentState& state = batch_->instruments[instrument.index].state;
     const std::uint8_t required = field | detail::kRequiredFields;
     if ((detail::get_valid_fields(state, batch_->feed_gap) & required) != required) return nullptr;
     if (batch_->is_in_open_event(state.sequence)) return nullptr;
@@ -237,7 +255,9 @@ template <typename Handler>
 std::size_t Subscriber::poll(Handler&& handler) {
   static_assert(detail::is_valid_handler<Handler>(),
                 "handler must define at least one callback, and each with the documented parameters");
-  if constexpr (detail::HandlesUpdates<Handler> != detail::HandlesChanges<Handler>) {
+  static_assert(!detail::HandlesUpdates<Handler> || !detail::HandlesSpans<Handler>,
+                "handler must not define both on_update and on_updates");
+  if constexpr ((detail::HandlesUpdates<Handler> || detail::HandlesSpans<Handler>) != detail::HandlesChanges<Handler>) {
     if (batch_->is_conflating != detail::HandlesChanges<Handler>) throw_wrong_callback();
   }
   if (std::exchange(batch_->is_polling, true)) throw_nested_poll();
@@ -246,14 +266,15 @@ std::size_t Subscriber::poll(Handler&& handler) {
   for (detail::PollStep step = start_poll();; step = advance_poll()) {
     switch (step) {
       case detail::PollStep::kUpdates:
-        update_count += deliver_updates(handler);
+        if constexpr (detail::HandlesSpans<Handler>) {
+          update_count += deliver_spans(handler);
+        } else {
+          update_count += deliver_updates(handler);
+        }
         break;
       case detail::PollStep::kPastUpdate:
         ++update_count;
-        if constexpr (detail::HandlesUpdates<Handler>) {
-          const Delivery& delivery = batch_->past_delivery;
-          handler.on_update(std::as_const(batch_->past_update), delivery);
-        }
+        deliver_past_update(handler);
         break;
       case detail::PollStep::kEventEnd:
         if constexpr (detail::HandlesEventEnds<Handler>) handler.on_event_end();
@@ -297,6 +318,7 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   const detail::PendingUpdate* const begin = batch.updates.data() + batch.delivered_count;
   const detail::PendingUpdate* const end = batch.updates.data() + batch.end_update_index;
   const bool is_all_valid = batch.is_all_valid && !batch.has_open_event();
+  const bool can_validity_change = !is_all_valid && batch.can_validity_change();
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
   Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
@@ -304,17 +326,59 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
     delivery.sequence = pending.sequence;
     delivery.instrument = pending.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
-    delivery.is_event_end = pending.is_event_end();
-    if (!is_all_valid && (batch.is_invalid_after(pending) || batch.is_in_open_event(pending.sequence)))
+    delivery.is_event_end = detail::ends_event(pending);
+    if (!is_all_valid && (can_validity_change ? batch.is_invalid_after(pending)
+                                              : batch.invalid_handles.contains(pending.instrument.index)))
       delivery.fresh_until_ns = kNeverFreshNs;
-    // If on_update throws, the next poll makes the call.
-    if constexpr (detail::HandlesEventEnds<Handler>) batch.is_event_end_due = delivery.is_event_end;
-    if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
-    if constexpr (detail::HandlesEventEnds<Handler>) {
-      if (std::exchange(batch.is_event_end_due, false)) handler.on_event_end();
-    }
+    deliver_with_event_end(batch, handler, delivery.is_event_end, [&] {
+      if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
+    });
   }
   return static_cast<std::size_t>(end - begin);
+}
+
+// No update of a kUpdates step expires before the first one, unless that has expired already.
+template <typename Handler>
+std::size_t Subscriber::deliver_spans(Handler& handler) {
+  detail::PollBatch& batch = *batch_;
+  const std::span updates(batch.updates.data() + batch.delivered_count, batch.updates.data() + batch.end_update_index);
+  for (DeliveredUpdate& update : updates) update.is_event_end = detail::ends_event(update);
+  const bool is_uniform = batch.is_all_valid && !batch.has_open_event() && batch.is_real_time;
+  DeliveredUpdate* const end = updates.data() + updates.size();
+  for (DeliveredUpdate* begin = updates.data(); begin != end;) {
+    DeliveredUpdate* const span_end = is_uniform ? end : std::max(batch.find_uniform_end(begin, end), begin + 1);
+    batch.current_update = span_end - 1;
+    const bool is_valid = is_uniform || !batch.is_invalid_after(span_end[-1]);
+    const std::int64_t origin_time_ns = (batch.is_real_time ? updates.front() : *begin).origin_time_ns;
+    const UpdateSpan span{{begin, span_end},
+                          batch.epoch,
+                          is_valid ? batch.deadline_rule.get_deadline(origin_time_ns) : kNeverFreshNs,
+                          batch.clock};
+    deliver_with_event_end(batch, handler, span.updates.back().is_event_end, [&] { handler.on_updates(span); });
+    begin = span_end;
+  }
+  return updates.size();
+}
+
+template <typename Handler>
+void Subscriber::deliver_past_update(Handler& handler) {
+  const Delivery& delivery = batch_->past_delivery;
+  if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(std::as_const(batch_->past_update), delivery);
+  if constexpr (detail::HandlesSpans<Handler>) {
+    const DeliveredUpdate update{batch_->past_update, delivery.sequence, 0, delivery.instrument, delivery.is_event_end};
+    handler.on_updates(UpdateSpan{{&update, 1}, delivery.epoch, delivery.fresh_until_ns, delivery.clock});
+  }
+}
+
+template <typename Handler, typename Deliver>
+void Subscriber::deliver_with_event_end(detail::PollBatch& batch, Handler& handler, bool is_event_end,
+                                        Deliver deliver) {
+  // If `deliver` throws, the next poll makes the call.
+  if constexpr (detail::HandlesEventEnds<Handler>) batch.is_event_end_due = is_event_end;
+  deliver();
+  if constexpr (detail::HandlesEventEnds<Handler>) {
+    if (std::exchange(batch.is_event_end_due, false)) handler.on_event_end();
+  }
 }
 
 }  // namespace furlong

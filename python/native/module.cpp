@@ -27,7 +27,7 @@ std::unique_ptr<PythonSubscriber> create_subscriber(
     const std::optional<std::filesystem::path>& directory, const std::string& name, std::int64_t max_age_ns,
     std::int64_t max_lag_ns, bool replay_until_lapped, const py::object& wait_strategy, std::int64_t sleep_interval_ns,
     const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate,
-    const std::optional<PositionTuple>& start_after) {
+    const std::optional<PositionTuple>& start_after, bool updates_only) {
   const auto [epoch, sequence] = start_after.value_or(PositionTuple());
   return std::make_unique<PythonSubscriber>(SubscriberOptions{
       .stream = stream,
@@ -42,7 +42,8 @@ std::unique_ptr<PythonSubscriber> create_subscriber(
       .prefixes = encode_symbols(prefixes, "prefixes"),
       .starts_empty = starts_empty,
       .conflate = conflate,
-      .start_after = {{epoch.first, epoch.second}, sequence}});
+      .start_after = {{epoch.first, epoch.second}, sequence},
+      .updates_only = updates_only});
 }
 
 // Each makes a Python method from a const member function of Subscriber.
@@ -144,6 +145,13 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def(
           "get_time_ns", [](const PythonSubscriber& self) { return self.get_subscriber().get_time_ns(); },
           "The clock of fresh_until_ns. In a backtest, the recorded time.")
+      .def(
+          "get_resume_position",
+          [](const PythonSubscriber& self) {
+            const ReaderPosition position = self.get_subscriber().get_resume_position();
+            return py::make_tuple(to_python(position.epoch), position.sequence);
+          },
+          "The start_after with which a later subscriber continues after the last delivered update.")
       .def("get_max_age_ns", &query_subscriber<&Subscriber::get_max_age_ns>)
       .def("get_pending_change_count", &query_subscriber<&Subscriber::get_pending_change_count>)
       .def("get_poll_timeout_ns", &query_subscriber<&Subscriber::get_poll_timeout_ns>,
@@ -163,7 +171,7 @@ void declare_subscriber(py::module_& module) {
            "directory"_a = py::none(), "name"_a = "", "max_age_ns"_a = 0, "max_lag_ns"_a = 0,
            "replay_until_lapped"_a = false, "wait_strategy"_a = get_type("WaitStrategy").attr("SLEEP"),
            "sleep_interval_ns"_a = 0, "prefixes"_a = py::none(), "starts_empty"_a = false, "conflate"_a = false,
-           "start_after"_a = py::none(),
+           "start_after"_a = py::none(), "updates_only"_a = false,
            "Instrument handles are the indexes in symbols. None subscribes to everything.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](PythonSubscriber& self, const py::args&) { self.close(); })

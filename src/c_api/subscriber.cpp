@@ -1,7 +1,9 @@
 #include "furlong/subscriber.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cstdio>
+#include <functional>
 #include <new>
 #include <optional>
 #include <utility>
@@ -48,8 +50,22 @@ bool remove_subscription(Subscriber& subscriber, bool (Subscriber::*remove)(std:
   });
 }
 
+// A program that was built for a later release may have further fields, as long as it leaves them zero.
+void validate_struct_size(const FurlongSubscriberOptions& options) {
+  if (options.struct_size == 0) return;
+  constexpr std::size_t kMaxStructSize = 4096;
+  const std::string sizes =
+      ": struct_size=" + std::to_string(options.struct_size) + " known_size=" + std::to_string(sizeof(options));
+  if (options.struct_size < sizeof(options) || options.struct_size > kMaxStructSize)
+    throw std::invalid_argument("struct_size must be 0 or sizeof(FurlongSubscriberOptions)" + sizes);
+  const std::span bytes(reinterpret_cast<const std::uint8_t*>(&options), options.struct_size);
+  if (std::ranges::any_of(bytes.subspan(sizeof(options)), std::identity()))
+    throw std::invalid_argument("an option of a later release is set" + sizes);
+}
+
 SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
   if (options == nullptr) throw std::invalid_argument("options is NULL");
+  validate_struct_size(*options);
   const int wait_strategy = options->wait_strategy;
   if (wait_strategy != FURLONG_WAIT_SPIN && wait_strategy != FURLONG_WAIT_SLEEP) {
     throw std::invalid_argument("wait_strategy=" + std::to_string(wait_strategy) + " is not a FurlongWaitStrategy");
@@ -66,17 +82,25 @@ SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
           .prefixes = convert_texts(options->prefixes, "prefixes", options->prefix_count, "prefix_count"),
           .starts_empty = options->starts_empty,
           .conflate = options->conflate,
-          .start_after = {std::bit_cast<Epoch>(options->start_after_epoch), options->start_after_sequence}};
+          .start_after = {std::bit_cast<Epoch>(options->start_after_epoch), options->start_after_sequence},
+          .updates_only = options->updates_only};
 }
 
 // The pointer casts are sound because the layouts are equal and only the caller's code reads through them.
+template <bool kTakesSpans>
 struct HandlerAdapter {
   const FurlongHandler& handler;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
 
-  void on_update(const Update& update, const Delivery& delivery) const {
+  void on_update(const Update& update, const Delivery& delivery) const requires(!kTakesSpans) {
     if (handler.on_update == nullptr) return;
     const FurlongDelivery c_delivery = convert_delivery(delivery);
     handler.on_update(handler.context, reinterpret_cast<const FurlongUpdate*>(&update), &c_delivery);
+  }
+  void on_updates(const UpdateSpan& span) const requires(kTakesSpans) {
+    if (handler.on_updates == nullptr) return;  // A callback has closed the subscriber.
+    const FurlongUpdateSpan c_span{reinterpret_cast<const FurlongDeliveredUpdate*>(span.updates.data()),
+                                   span.updates.size(), std::bit_cast<FurlongEpoch>(span.epoch), span.fresh_until_ns};
+    handler.on_updates(handler.context, &c_span);
   }
   void on_event_end() const {
     if (handler.on_event_end != nullptr) handler.on_event_end(handler.context);
@@ -117,7 +141,10 @@ struct HandlerAdapter {
 const char* find_poll_error(const FurlongSubscriber& subscriber, const FurlongHandler& handler) noexcept {
   if (subscriber.is_polling) return "a poll is already running on this subscriber; a callback may only query it";
   const bool has_on_change = handler.on_change != nullptr;
-  if (has_on_change == (handler.on_update != nullptr) || has_on_change == subscriber.instance.is_conflating()) {
+  if (handler.on_update != nullptr && handler.on_updates != nullptr)
+    return "the handler has both on_update and on_updates";
+  if (has_on_change == (handler.on_update != nullptr || handler.on_updates != nullptr) ||
+      has_on_change == subscriber.instance.is_conflating()) {
     return nullptr;
   }
   return detail::describe_wrong_callback(subscriber.instance.is_conflating());
@@ -135,7 +162,9 @@ std::size_t run_poll(FurlongSubscriber* subscriber, const FurlongHandler* option
   }
   subscriber->handler = handler;
   subscriber->is_polling = true;
-  const std::size_t update_count = poll(subscriber->instance, HandlerAdapter{subscriber->handler});
+  const std::size_t update_count = handler.on_updates != nullptr
+                                       ? poll(subscriber->instance, HandlerAdapter<true>{subscriber->handler})
+                                       : poll(subscriber->instance, HandlerAdapter<false>{subscriber->handler});
   subscriber->is_polling = false;
   if (subscriber->is_closed) delete subscriber;
   return update_count;
@@ -182,13 +211,12 @@ void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept {
 }
 
 size_t furlong_subscriber_poll(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
-  return run_poll(subscriber, handler,
-                  [](Subscriber& instance, HandlerAdapter adapter) { return instance.poll(adapter); });
+  return run_poll(subscriber, handler, [](Subscriber& instance, auto adapter) { return instance.poll(adapter); });
 }
 
 size_t furlong_subscriber_poll_pending(FurlongSubscriber* subscriber, const FurlongHandler* handler) noexcept {
   return run_poll(subscriber, handler,
-                  [](Subscriber& instance, HandlerAdapter adapter) { return instance.poll_pending(adapter); });
+                  [](Subscriber& instance, auto adapter) { return instance.poll_pending(adapter); });
 }
 
 int64_t furlong_subscriber_get_poll_timeout_ns(const FurlongSubscriber* subscriber) noexcept {
@@ -305,6 +333,12 @@ FurlongEpoch furlong_subscriber_get_epoch(const FurlongSubscriber* subscriber) n
 
 uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) noexcept {
   return subscriber->instance.get_sequence();
+}
+
+uint64_t furlong_subscriber_get_resume_position(const FurlongSubscriber* subscriber, FurlongEpoch* epoch) noexcept {
+  const ReaderPosition position = subscriber->instance.get_resume_position();
+  *epoch = std::bit_cast<FurlongEpoch>(position.epoch);
+  return position.sequence;
 }
 
 int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) noexcept {

@@ -64,16 +64,16 @@ std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_co
   if (updates.empty()) return gap_cause;
   if (updates.back().sequence - updates.front().sequence >= updates.size()) mark_event_ends(updates);
   // The only gap that can follow an unfinished event is an overwritten slot, which the next read finds again.
-  return updates.back().is_event_end() ? gap_cause : finish_event(batch);
+  return detail::ends_event(updates.back()) ? gap_cause : finish_event(batch);
 }
 
 // Marks the updates, except the last, whose event ends in the slots that were skipped after them.
 void BatchReader::mark_event_ends(std::span<PendingUpdate> updates) const noexcept {
   for (std::size_t index = 1; index < updates.size(); ++index) {
     PendingUpdate& update = updates[index - 1];
-    if (update.is_event_end()) continue;
+    if (detail::ends_event(update)) continue;
     const EventScan scan = scan_event(view_, get_ring_position(update) + 1, get_ring_position(updates[index]));
-    update.is_last_subscribed = scan.result == EventScan::Result::kEnded ? 1 : 0;
+    update.is_event_end = scan.result == EventScan::Result::kEnded;
   }
 }
 
@@ -83,7 +83,7 @@ std::optional<GapCause> BatchReader::finish_event(PollBatch& batch) noexcept {
   std::uint32_t first_index = batch.update_count - 1;
   const EventScan scan = scan_event(view_, get_ring_position(batch.updates[first_index]) + 1,
                                     state_.ring_position + PollBatch::kMaxEventSize);
-  while (first_index != read_start_.update_index && !batch.updates[first_index - 1].is_event_end()) --first_index;
+  while (first_index != read_start_.update_index && !detail::ends_event(batch.updates[first_index - 1])) --first_index;
   if (scan.result == EventScan::Result::kPending) {
     rewind_to(batch.updates[first_index]);
     batch.update_count = first_index;
@@ -93,7 +93,7 @@ std::optional<GapCause> BatchReader::finish_event(PollBatch& batch) noexcept {
   const bool has_ended = scan.result == EventScan::Result::kEnded;
   const std::optional<GapCause> gap_cause = has_ended ? read_until(scan.position, batch) : std::nullopt;
   if (has_ended && !gap_cause) {
-    batch.updates[batch.update_count - 1].is_last_subscribed = 1;
+    batch.updates[batch.update_count - 1].is_event_end = true;
   } else {
     batch.open_event(batch.updates[first_index].sequence);
     planner_.record_single_read();
@@ -133,7 +133,7 @@ std::optional<GapCause> BatchReader::read_open_event(PollBatch& batch) noexcept 
   if (batch.update_count == read_start_.update_index) {
     batch.is_event_end_due = true;
   } else {
-    batch.updates[batch.update_count - 1].is_last_subscribed = 1;
+    batch.updates[batch.update_count - 1].is_event_end = true;
     batch.make_visible(batch.update_count);
   }
   batch.open_event_sequence = PollBatch::kNoOpenEvent;
@@ -206,7 +206,7 @@ std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint6
   const std::uint64_t begin = state_.ring_position;
   const auto instruments = reinterpret_cast<std::uintptr_t>(table_.get_instruments().data());
   const LapView local_lap = lap;
-  const std::uint64_t end_index = count + ReadPlanner::kMaxSlotCount;
+  const std::uint64_t end_index = batch.is_updates_only ? 0 : count + ReadPlanner::kMaxSlotCount;
 #pragma GCC unroll 4
   for (std::uint64_t index = std::max(state_prefetch_position_, begin) - begin; index < end_index; ++index) {
     const auto [instrument_id, kind] = local_lap.peek_header(index);
@@ -249,7 +249,7 @@ std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_
       return run.next_status == SlotStatus::kOverwritten ? std::optional(GapCause::kLapped) : std::nullopt;
     }
     if (CanRewind && batch.update_count != read_start_.update_index &&
-        !batch.updates[batch.update_count - 1].is_event_end()) {
+        !detail::ends_event(batch.updates[batch.update_count - 1])) {
       break;
     }
     state_.ring_position = begin + get_index(step);
@@ -291,7 +291,7 @@ std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept 
   const std::uint32_t handle = table_.get_handle(record.update.instrument_id);
   if (has_instrument(record.update) && handle != InstrumentTable::kNone) {
     if (detail::may_invalidate_instrument(record.update)) batch.is_all_valid = false;
-    record.set_instrument(handle);
+    detail::set_instrument(record, handle);
     ++batch.update_count;
   }
   update_deadline_offset();

@@ -139,7 +139,7 @@ inline bool BatchReader::extend_batch(detail::PollBatch& batch) noexcept {
     if (handle == InstrumentTable::kNone) continue;
     // After an idle period the state's page is not in the TLB, and even a prefetch would delay the callback.
     if (!was_idle) detail::prefetch_fields(batch.instruments[handle].state, pending.update.kind, prefetch_for_write);
-    pending.set_instrument(handle);
+    detail::set_instrument(pending, handle);
     ++batch.update_count;
     return true;
   }

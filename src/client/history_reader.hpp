@@ -20,6 +20,10 @@ class HistoryReader {
 
   // True if a snapshot of `view` could precede start_after, and so repeat updates.
   [[nodiscard]] bool is_ahead_of(const SegmentView& view) const noexcept;
+  // Empty once the history has ended.
+  [[nodiscard]] std::optional<ReaderPosition> find_position() const noexcept {
+    return stage_ != Stage::kDone ? std::optional(position_) : std::nullopt;
+  }
   // Follows each snapshot, which is as of `state`. False unless it is the first one after start_after.
   [[nodiscard]] bool start_reading(const SegmentView& view, const StreamState& state) noexcept;
   [[nodiscard]] bool is_reading() const noexcept { return stage_ == Stage::kReading; }

@@ -64,7 +64,7 @@ template <std::size_t Width, StatePrefetch Prefetch, typename GetIndex>
     }
     if (Prefetch == StatePrefetch::kWhileCopying)
       detail::prefetch_fields(instruments[handle].state, kind, prefetch_for_write);
-    pending->set_instrument(handle);
+    detail::set_instrument(*pending, handle);
     ++pending;
   }
   run.update_count = static_cast<std::uint32_t>(pending - updates);

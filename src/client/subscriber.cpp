@@ -76,6 +76,8 @@ void Subscriber::request_change(InstrumentHandle instrument) { core_->request_ch
 
 std::size_t Subscriber::get_pending_change_count() const noexcept { return core_->get_pending_change_count(); }
 
+ReaderPosition Subscriber::get_resume_position() const noexcept { return core_->get_resume_position(); }
+
 Status Subscriber::get_status() const noexcept { return core_->get_status(get_position().clock()); }
 
 std::optional<InstrumentHandle> Subscriber::find_instrument(std::string_view symbol) const noexcept {

@@ -40,7 +40,11 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   if (options.clock == nullptr) throw std::invalid_argument("clock must not be null");
   if (options.conflate && options.start_after.epoch != Epoch{})
     throw std::invalid_argument("start_after needs conflate=false, because a conflating subscriber gets only states");
+  if (options.updates_only && (options.conflate || table_.is_filtered()))
+    throw std::invalid_argument("updates_only needs conflate=false and a subscription to every instrument");
   options_.symbols = {};
+  batch_.is_updates_only = options.updates_only;
+  batch_.is_real_time = segment_.is_real_time();
   batch_.clock = options.clock;
   batch_.is_conflating = options.conflate;
   batch_.max_age_ns = options.max_age_ns;
@@ -394,6 +398,7 @@ PollStep SubscriberCore::recover() noexcept {
   recovery_.resume_reading(*view, *state, gap_cause_.value_or(GapCause::kHostRecovery));
   batch_.open_event_sequence = detail::PollBatch::kNoOpenEvent;
   batch_.open_event(state->open_event_sequence);
+  batch_.has_states = true;
   ++recovery_count_;
   if (previous.epoch == Epoch{}) metrics_.start_sample(*state, now_ns_);
   if (history_.start_reading(*view, *state)) {
@@ -466,8 +471,8 @@ void SubscriberCore::remove_undelivered_updates() noexcept {
       continue;
     }
     if (index < batch_.applied_count) --batch_.visible_count;
-    if (!update.is_event_end() || kept_count == 0 || batch_.updates[kept_count - 1].is_event_end()) continue;
-    batch_.updates[kept_count - 1].is_last_subscribed = 1;
+    if (!detail::ends_event(update) || kept_count == 0 || detail::ends_event(batch_.updates[kept_count - 1])) continue;
+    batch_.updates[kept_count - 1].is_event_end = true;
     batch_.is_event_end_due |= kept_count == batch_.delivered_count;
   }
   batch_.update_count = kept_count;
@@ -503,6 +508,14 @@ PollStep SubscriberCore::report_status() noexcept {
   }
   metrics_.record_callback();
   return PollStep::kStatus;
+}
+
+ReaderPosition SubscriberCore::get_resume_position() noexcept {
+  if (const std::optional<ReaderPosition> position = history_.find_position()) return *position;
+  batch_.advance_position();
+  const bool has_undelivered_updates = batch_.delivered_count != batch_.update_count;
+  return {batch_.epoch,
+          has_undelivered_updates ? batch_.updates[batch_.delivered_count].sequence - 1 : batch_.sequence};
 }
 
 detail::PendingWork SubscriberCore::get_pending_work() const noexcept {
@@ -579,7 +592,7 @@ void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
 std::string SubscriberCore::describe_staleness() const {
   const std::int64_t now_ns = batch_.clock();
   if (get_status(now_ns) != Status::kLive) return diagnosis_.format_reason(status_.get_reason(now_ns));
-  const std::size_t incomplete_count = recovery_.count_incomplete_instruments();
+  const std::size_t incomplete_count = batch_.has_states ? recovery_.count_incomplete_instruments() : 0;
   if (incomplete_count == 0 && batch_.has_open_event()) {
     return "the instruments of a feed event are not fresh until it ends: first_sequence=" +
            std::to_string(batch_.open_event_sequence);

@@ -43,6 +43,7 @@ class SubscriberCore {
   [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
   [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept { return status_.get_status(now_ns); }
+  [[nodiscard]] ReaderPosition get_resume_position() noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept { return batch_.max_age_ns; }
   [[nodiscard]] std::string describe_staleness() const;
   [[nodiscard]] StaleReason get_stale_cause() const noexcept { return status_.get_period_cause(); }

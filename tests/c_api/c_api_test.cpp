@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -211,6 +212,41 @@ TEST_F(StreamTest, ConflatesUpdates) {
   EXPECT_GT(furlong_subscriber_get_poll_timeout_ns(subscriber_), 0);
   furlong_subscriber_request_change(subscriber_, 0);
   EXPECT_EQ(furlong_subscriber_get_pending_change_count(subscriber_), 1U);
+}
+
+TEST_F(StreamTest, DeliversSpans) {
+  start_stream();
+  publish_updates({make_quote(0), make_quote(1), make_quote(0)});
+  std::vector<std::uint64_t> sequences;
+  FurlongHandler handler{.context = &sequences, .on_updates = [](void* context, const FurlongUpdateSpan* span) {
+                           EXPECT_GE(span->fresh_until_ns, furlong_get_time_ns());
+                           for (const FurlongDeliveredUpdate& entry : std::span(span->updates, span->update_count)) {
+                             EXPECT_TRUE(entry.is_event_end && entry.update.quote.bid_price == kQuote.bid_price);
+                             static_cast<std::vector<std::uint64_t>*>(context)->push_back(entry.sequence);
+                           }
+                         }};
+  EXPECT_EQ(furlong_subscriber_poll_pending(subscriber_, &handler), 3U);
+  FurlongEpoch epoch{};
+  const std::uint64_t last_sequence = furlong_subscriber_get_resume_position(subscriber_, &epoch);
+  EXPECT_EQ(epoch.counter, furlong_subscriber_get_epoch(subscriber_).counter);
+  EXPECT_THAT(sequences, ElementsAre(last_sequence - 2, last_sequence - 1, last_sequence));
+  handler.on_update = events_.make_handler().on_update;
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, &handler), FURLONG_POLL_FAILED);
+}
+
+TEST_F(StreamTest, AcceptsTheOptionsOfALaterReleaseUnlessANewOneIsSet) {
+  struct {
+    FurlongSubscriberOptions known;
+    std::uint64_t added = 0;
+  } options{{.stream = "c", .directory = directory_.c_str(), .struct_size = sizeof(options)}};
+  subscriber_ = furlong_subscriber_open(&options.known, nullptr);
+  EXPECT_NE(subscriber_, nullptr);
+  options.added = 1;
+  FurlongError error;
+  EXPECT_EQ(furlong_subscriber_open(&options.known, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("later release"));
+  options.known.struct_size = 8;
+  EXPECT_EQ(furlong_subscriber_open(&options.known, nullptr), nullptr);
 }
 
 TEST_F(StreamTest, RefusesAHandlerOfTheOtherModeAndLosesNothing) {

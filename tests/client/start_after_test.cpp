@@ -41,8 +41,24 @@ TEST_F(StartAfter, NewestPositionHasOnlyTheSnapshot) {
 
 TEST_F(StartAfter, WaitsForAHostThatIsBehindThePosition) {
   EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = get_position(5)}), IsEmpty());
+  EXPECT_EQ(subscriber->get_resume_position(), get_position(5));
   host.publish_quotes(0, 3);
   EXPECT_THAT(drain(), ElementsAre("update 6 IBM not_fresh", "snapshot 1:6 IBM", "live"));
+}
+
+TEST_F(StartAfter, ResumePositionIsThatOfTheLastDeliveredUpdate) {
+  std::vector<std::uint64_t> sequences;
+  log.after_event = [&](const std::string& line) {
+    if (line.starts_with("update")) sequences.push_back(subscriber->get_resume_position().sequence);
+  };
+  host.publish_quotes(0, 2);
+  subscribe({.start_after = get_position(3)});
+  Update part = make_distinct_quote(0, 1);
+  part.flags = 0;
+  host.publish_batch({part, part, make_distinct_quote(0, 2)});
+  drain();
+  EXPECT_THAT(sequences, ElementsAre(4, 5, 6, 7, 8));
+  EXPECT_EQ(subscriber->get_resume_position(), get_position(8));
 }
 
 TEST_F(StartAfter, ReportsAFeedGapInItsOrder) {

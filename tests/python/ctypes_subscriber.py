@@ -12,7 +12,8 @@ class Options(Structure):
                 ("directory", c_char_p), ("name", c_char_p), ("max_age_ns", c_int64), ("max_lag_ns", c_int64),
                 ("replay_until_lapped", c_bool), ("wait_strategy", c_int), ("sleep_interval_ns", c_int64),
                 ("prefixes", c_void_p), ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool),
-                ("start_after_epoch", c_uint64 * 2), ("start_after_sequence", c_uint64)]
+                ("start_after_epoch", c_uint64 * 2), ("start_after_sequence", c_uint64), ("updates_only", c_bool),
+                ("struct_size", c_size_t)]
 
 
 class Delivery(Structure):
@@ -36,7 +37,7 @@ StatusCallback = ctypes.CFUNCTYPE(None, c_void_p, c_int)
 class Handler(Structure):
     _fields_ = [("context", c_void_p), ("on_update", DeliveryCallback), ("on_gap", GapCallback),
                 ("on_snapshot", SnapshotCallback), ("on_status", StatusCallback), ("on_change", DeliveryCallback),
-                ("on_event_end", EventEndCallback)]
+                ("on_event_end", EventEndCallback), ("on_updates", c_void_p)]
 
 
 class CSubscriber:

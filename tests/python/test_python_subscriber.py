@@ -631,3 +631,20 @@ def test_start_after_delivers_the_missed_updates_before_the_snapshot(publisher, 
                       lambda delivery: events.append(delivery.sequence))
     c_subscriber.close()
     assert events == [position[1] + 2, "snapshot"]
+
+
+def test_updates_only_has_batches_but_no_state_after_an_update(publisher, tmp_path):
+    with furlong.Subscriber("python", directory=tmp_path, updates_only=True) as subscriber:
+        subscriber.poll()
+        publisher.publish(make_quote(IBM_ID, 5, 6))
+        batch = subscriber.read_batch(TIMEOUT_NS)
+        assert batch.updates[["bid_price", "is_event_end"]].tolist() == [(5, True)]
+        assert subscriber.get_fresh_quote(subscriber.find_instrument("IBM")) is None
+
+
+def test_resume_position_is_the_last_row_of_a_batch_that_splits_an_event(publisher, subscriber):
+    quote = make_quote(IBM_ID, 5, 6)
+    publisher.publish(*[quote[:5] + b"\0" + quote[6:]] * 3, quote)
+    batch = subscriber.read_batch(TIMEOUT_NS, max_count=2)
+    assert subscriber.get_resume_position() == (batch.epoch, batch.updates["sequence"][-1])
+    assert subscriber.get_sequence() == publisher.get_sequence() == batch.updates["sequence"][-1] + 2

@@ -48,22 +48,18 @@ struct DeadlineRule {
   friend bool operator==(const DeadlineRule&, const DeadlineRule&) = default;
 };
 
-// A validated private copy of a slot.
-struct alignas(64) PendingUpdate {
-  Update update;
-  std::uint64_t sequence;
-  std::int64_t origin_time_ns;
-  InstrumentHandle instrument;
-  std::uint32_t is_last_subscribed;  // 1 if its event continues, but with no update for this subscriber.
+// A validated private copy of a slot. Until it is delivered in a span, is_event_end is set only where the update itself
+// does not show the end, because the rest of its event is not subscribed.
+using PendingUpdate = DeliveredUpdate;
 
-  // Completes the copy of a slot.
-  void set_instrument(std::uint32_t handle) noexcept {
-    instrument = {handle};
-    is_last_subscribed = 0;
-  }
-  [[nodiscard]] bool is_event_end() const noexcept { return !continues_event(update) || is_last_subscribed != 0; }
-};
-static_assert(sizeof(PendingUpdate) == 64);
+// Completes the copy of a slot.
+inline void set_instrument(PendingUpdate& pending, std::uint32_t handle) noexcept {
+  pending.instrument = {handle};
+  pending.is_event_end = false;
+}
+[[nodiscard]] inline bool ends_event(const PendingUpdate& pending) noexcept {
+  return !continues_event(pending.update) || pending.is_event_end;
+}
 
 struct alignas(64) SubscribedInstrument {
   InstrumentState state;
@@ -113,6 +109,9 @@ struct PollBatch {
   std::uint32_t update_count = 0;
   Status status = Status::kStale;
   bool is_conflating = false;
+  bool is_updates_only = false;
+  bool has_states = true;  // False with is_updates_only, from the first update after a snapshot.
+  bool is_real_time = true;
   bool is_polling = false;
   bool is_delivering_change = false;  // From a kChange step until its callback has ended.
   bool is_event_end_due = false;      // An event has ended, and on_event_end has not been called yet.
@@ -143,7 +142,7 @@ struct PollBatch {
     current_update = nullptr;
     if (delivered_count <= visible_count) return;
     std::uint32_t count = delivered_count;
-    while (count != update_count && !updates[count - 1].is_event_end()) ++count;
+    while (count != update_count && !ends_event(updates[count - 1])) ++count;
     make_visible(count);
   }
   void make_visible(std::uint32_t count) noexcept {
@@ -165,14 +164,36 @@ struct PollBatch {
     if (applied_count != visible_count) advance_states();
   }
   // Whether the instrument lacks one of kRequiredFields after the event of `pending`, which is current_update. So it
-  // does if that event defines it only later: until then its id may be another symbol's.
+  // does if that event is open, or defines it only later: until then its id may be another symbol's.
   [[nodiscard]] bool is_invalid_after(const PendingUpdate& pending) noexcept {
     const std::uint32_t handle = pending.instrument.index;
-    if (changes_required_fields(pending.update.kind) || !pending.is_event_end()) [[unlikely]] {
+    if (changes_required_fields(pending.update.kind) || !ends_event(pending)) [[unlikely]] {
       apply_delivered_updates();
       invalid_handles.update(handle, instruments[handle].state, feed_gap);
     }
-    return invalid_handles.contains(handle) || (!pending.is_event_end() && is_defined_later(handle));
+    return invalid_handles.contains(handle) || is_in_open_event(pending.sequence) ||
+           (!ends_event(pending) && is_defined_later(handle));
+  }
+  // False if invalid_handles alone gives is_invalid_after for each undelivered update.
+  [[nodiscard]] bool can_validity_change() const noexcept {
+    return has_open_event() ||
+           std::any_of(updates.data() + delivered_count, updates.data() + update_count,
+                       [](const PendingUpdate& pending) { return changes_required_fields(pending.update.kind); });
+  }
+  // The end of the whole events from `begin` on that have its validity, and in a backtest its time, and that change no
+  // validity. `begin` if there is no such event.
+  [[nodiscard]] PendingUpdate* find_uniform_end(PendingUpdate* begin, PendingUpdate* end) const noexcept {
+    PendingUpdate* uniform_end = begin;
+    const bool is_invalid = invalid_handles.contains(begin->instrument.index);
+    for (PendingUpdate* pending = begin; pending != end; ++pending) {
+      if (changes_required_fields(pending->update.kind) || is_in_open_event(pending->sequence) ||
+          invalid_handles.contains(pending->instrument.index) != is_invalid ||
+          (!is_real_time && pending->origin_time_ns != begin->origin_time_ns)) {
+        break;
+      }
+      if (pending->is_event_end) uniform_end = pending + 1;
+    }
+    return uniform_end;
   }
 
  private:
@@ -188,6 +209,16 @@ struct PollBatch {
     const FeedGapMark gap_mark = feed_gap;
     const std::span<const PendingUpdate> delivered(updates.data() + applied_count, updates.data() + visible_count);
     applied_count = visible_count;
+    if (is_updates_only) {
+      has_states = false;
+      for (const PendingUpdate& pending : delivered) {
+        // With the summaries, a later snapshot notices every volume that it has lost.
+        if (changes_required_fields(pending.update.kind) || pending.update.kind == UpdateKind::kTradeSummary)
+            [[unlikely]]
+          apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
+      }
+      return;
+    }
     for (const PendingUpdate& pending : delivered) {
       apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
     }
@@ -199,6 +230,10 @@ struct PollBatch {
 template <typename Handler>
 concept HandlesUpdates = requires(Handler& handler, const Update& update, const Delivery& delivery) {
   handler.on_update(update, delivery);
+};
+template <typename Handler>
+concept HandlesSpans = requires(Handler& handler, const UpdateSpan& span) {
+  handler.on_updates(span);
 };
 template <typename Handler>
 concept HandlesEventEnds = requires(Handler& handler) {
@@ -231,16 +266,19 @@ template <typename Handler>
 consteval bool is_valid_handler() {
   using Type = std::remove_cvref_t<Handler>;
   constexpr bool kNamesUpdate = requires { &Type::on_update; };
+  constexpr bool kNamesSpan = requires { &Type::on_updates; };
   constexpr bool kNamesEventEnd = requires { &Type::on_event_end; };
   constexpr bool kNamesChange = requires { &Type::on_change; };
   constexpr bool kNamesGap = requires { &Type::on_gap; };
   constexpr bool kNamesSnapshot = requires { &Type::on_snapshot; };
   constexpr bool kNamesStatus = requires { &Type::on_status; };
   constexpr bool kHasCallback = HandlesUpdates<Handler> || HandlesChanges<Handler> || HandlesGaps<Handler> ||
-                                HandlesSnapshots<Handler> || HandlesStatus<Handler> || HandlesEventEnds<Handler>;
+                                HandlesSnapshots<Handler> || HandlesStatus<Handler> || HandlesEventEnds<Handler> ||
+                                HandlesSpans<Handler>;
   return kHasCallback && (HandlesUpdates<Handler> || !kNamesUpdate) && (HandlesChanges<Handler> || !kNamesChange) &&
          (HandlesGaps<Handler> || !kNamesGap) && (HandlesSnapshots<Handler> || !kNamesSnapshot) &&
-         (HandlesStatus<Handler> || !kNamesStatus) && (HandlesEventEnds<Handler> || !kNamesEventEnd);
+         (HandlesStatus<Handler> || !kNamesStatus) && (HandlesEventEnds<Handler> || !kNamesEventEnd) &&
+         (HandlesSpans<Handler> || !kNamesSpan);
 }
 
 }  // namespace furlong::detail
