@@ -63,6 +63,18 @@ TEST_F(BacktestEvent, NoBufferOrDefinitionSplitsAnEvent) {
   EXPECT_EQ(collect_quotes(), expected);
 }
 
+TEST_F(BacktestEvent, SpanHasTheUpdatesOfOneTime) {
+  for (Price bid = 0; bid < 300; ++bid)
+    block.append((1 + bid / 3) * kSecondNs, make_bid(bid, bid % 3 == 0 ? 0 : kEndOfEventFlag));
+  struct SpanChecker {
+    void on_updates(const UpdateSpan& span) {
+      EXPECT_TRUE(span.is_fresh());
+      EXPECT_EQ(span.updates.front().origin_time_ns, span.updates.back().origin_time_ns);
+    }
+  };
+  EXPECT_EQ(open_backtest().run_to_end(SpanChecker()), 301U);
+}
+
 TEST(EventEnds, EventThatExceedsTheBufferIsReadWholeWithOneEnd) {
   TraceBlock block;
   for (std::int64_t index = 0; index < 100; ++index) block.append(index / 40, make_bid(index, 0));
