@@ -20,7 +20,20 @@ Update make_refresh(Update update) {
 
 std::int64_t read_range_start_time_ns(const TraceBlock& recording, std::int64_t begin_ns) {
   auto range = select_time_range(std::make_unique<BufferedTrace>(recording), begin_ns, 100 * kSecondNs);
-  return open_bytes(export_csv(std::move(range)), {})->get_start_time_ns();
+  const std::string text = export_csv(std::move(range));
+  EXPECT_EQ(decode_bytes(text).updates.back(), recording.updates.back());
+  return open_bytes(text, {})->get_start_time_ns();
+}
+
+// Release 0.3 had no scheduled_time_ns, and gave the first definition the time of the range's begin.
+TEST(CsvStart, RangeOfAnEarlierReleaseStartsAtItsFirstDefinition) {
+  const std::string state = "60,A,definition,,,0,2,,\n30,A,status,,halted,,2,,\n1,A,quote,1,,,3,,\n";
+  for (const char* rows : {"", "90,A,status,,trading,,,,\n", "62,A,invalidation,,,4,,,\n", "62,A,quote,2,,,3,,\n"}) {
+    const auto range = open_bytes(std::string(kHeader) + state + rows, {});
+    EXPECT_EQ(range->get_start_time_ns(), 60 * kSecondNs) << rows;
+    EXPECT_EQ(read_all(*range).times_ns.back() != 0, *rows != 0) << rows;
+  }
+  EXPECT_EQ(read_start_time_ns("0,,feed_gap,,,,,,\n" + state + "90,A,quote,2,,,,,\n"), 60 * kSecondNs);
 }
 
 TEST(CsvStart, DefinitionOfARefreshCycleStatesNoStart) {

@@ -100,10 +100,10 @@ class CutAndJoin : public testing::TestWithParam<bool> {
     for (int seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
       random_.seed(seed);
       const TraceBlock feed = make_feed(has_faults);
-      std::vector<std::string> paths;
-      for (const std::string& piece : cut(feed))
-        paths.push_back(directory_.write_file(std::to_string(paths.size()), piece));
       try {
+        std::vector<std::string> paths;
+        for (const std::string& piece : cut(feed))
+          paths.push_back(directory_.write_file(std::to_string(paths.size()), piece));
         const auto actual = describe_states(decode_paths(paths), feed.times_ns.back());
         const auto expected = describe_states(feed, feed.times_ns.back());
         for (std::size_t step = 0; step < expected.size() && !HasFailure(); ++step)
@@ -135,6 +135,20 @@ TEST_P(CutAndJoin, CsvByRows) {
   EXPECT_LT(count_refusals(true, "remove the (overlap|repeated rows)|cannot be merged", cut), kSeedCount * 3 / 4);
 }
 
+TEST_P(CutAndJoin, CsvByRowsThatRestateNothing) {
+  const auto cut = [this](const TraceBlock& feed) {
+    std::istringstream text(encode_trace(feed, write_csv_feed));
+    std::vector<std::string> records;
+    for (std::string row; std::getline(text, row);) {
+      const bool is_restatement = row.ends_with(",2") || row.ends_with(",3");
+      if (!is_restatement && row.find(",feed_gap,") == std::string::npos) records.emplace_back();
+      records.back() += row + "\n";
+    }
+    return cut_records(records.front(), {records.begin() + 1, records.end()});
+  };
+  EXPECT_LT(count_refusals(true, "remove the (overlap|repeated rows)", cut), kSeedCount / 3);
+}
+
 TEST_P(CutAndJoin, CsvByTime) {
   const auto cut = [this](const TraceBlock& feed) { return cut_ranges(feed, write_csv_feed); };
   EXPECT_EQ(count_refusals(true, "cannot be merged", cut), kSeedCount);
@@ -142,6 +156,19 @@ TEST_P(CutAndJoin, CsvByTime) {
 
 TEST_P(CutAndJoin, FeedFileByTime) {
   const auto cut = [this](const TraceBlock& feed) { return cut_ranges(feed, write_binary_feed); };
+  EXPECT_EQ(count_refusals(true, "must not overlap", cut) != 0, GetParam());
+}
+
+// The remedy for CSV ranges.
+TEST_P(CutAndJoin, CsvOfFeedFilesByTime) {
+  const auto cut = [this](const TraceBlock& feed) {
+    const std::vector<std::string> pieces = cut_ranges(feed, write_binary_feed);
+    std::vector<InputFile> files;
+    files.reserve(pieces.size());
+    for (const std::string& piece : pieces)
+      files.push_back({directory_.write_file(fmt::format("range{}", files.size()), piece)});
+    return std::vector{export_csv(open_files(files, {}))};
+  };
   EXPECT_EQ(count_refusals(true, "must not overlap", cut) != 0, GetParam());
 }
 

@@ -4,7 +4,7 @@
 
 #include "feed/files/block_writer.hpp"
 #include "feed/files/market_table.hpp"
-#include "feed/trace_helpers.hpp"
+#include "feed/recorded_stream.hpp"
 
 namespace furlong {
 namespace {
@@ -51,6 +51,8 @@ INSTANTIATE_TEST_SUITE_P(
                     HoleCase{"QuoteThatChangedBack", "20,A,quote,2,,,,,\n30,A,quote,1,,,,,\n"},
                     HoleCase{"StatusThatChangedBack", "20,A,status,,halted,,,,\n30,A,status,,unspecified,,,,\n"},
                     HoleCase{"Trade", "20,A,trade,,,,,1,5\n"}, HoleCase{"NewSymbol", "20,B,quote,2,,,,,\n"},
+                    HoleCase{"Halt", "20,A,status,,halted,,,,\n"},
+                    HoleCase{"SymbolsInAndAfterIt", "20,B,trade,,,,,1,5\n65,C,quote,2,,,,,\n"},
                     HoleCase{"FeedGap", "20,A,quote,2,,,,,\n55,,feed_gap,,,,,,\n"},
                     HoleCase{"FeedGapAndDefinition", "20,A,quote,2,,,,,\n55,,feed_gap,,,,,,\n56,A,definition,,,,,,\n"}),
     [](const auto& parameter) { return parameter.param.name; });
@@ -68,17 +70,15 @@ TEST_P(HoleBetweenRanges, HasNoValidFieldInTheCsvOfTheirFeedFiles) {
   const std::string text = export_csv(open_contents({encode_trace(*open_range(rows_, 0, 10), write_binary_feed),
                                                      encode_trace(*open_range(rows_, 60, 100), write_binary_feed)}));
   const auto read_state = [](const std::string& csv, int end_seconds) {
-    return compute_state(decode_trace(open_bytes(csv, {.end_time = FileTime{end_seconds * kSecondNs}})).updates)
-        .at("A");
+    return compute_state(decode_trace(open_bytes(csv, {.end_time = FileTime{end_seconds * kSecondNs}})).updates);
   };
-  EXPECT_TRUE(read_state(text, 2).has_valid(kQuoteValid));
-  for (const int end_seconds : {11, 60}) EXPECT_EQ(read_state(text, end_seconds).valid_fields, 0) << end_seconds;
+  EXPECT_TRUE(read_state(text, 2).at("A").has_valid(kQuoteValid));
+  for (const int end_seconds : {11, 60})
+    EXPECT_EQ(describe_valid_fields(read_state(text, end_seconds)), "") << end_seconds;
   for (const int end_seconds : {61, 100}) {
-    const InstrumentState actual = read_state(text, end_seconds);
-    const InstrumentState expected = read_state(std::string(kHeader) + rows_, end_seconds);
-    EXPECT_EQ(actual.valid_fields, expected.valid_fields) << end_seconds;
-    EXPECT_TRUE(!actual.has_valid(kQuoteValid) || actual.quote == expected.quote) << end_seconds;
-    EXPECT_TRUE(!actual.has_valid(kVolumeValid) || actual.volume == expected.volume) << end_seconds;
+    EXPECT_EQ(describe_valid_fields(read_state(text, end_seconds)),
+              describe_valid_fields(read_state(std::string(kHeader) + rows_, end_seconds)))
+        << end_seconds;
   }
 }
 
