@@ -65,3 +65,15 @@ id was unknown, and the same event defined it later. It also found additions to 
 
 The first version updated `open_event_sequence` beside the feed step. A standby's table had a fast path without that call, so its first epoch
 began inside an event that never ended. The tests of linked publishers showed that, and the simulation now compares the number with the feed.
+
+An independent, model-run test then sent events of 12 updates over four instruments through real daemons, and compared all fresh values in the callbacks of readers and backtests. The readers were right. The producers of
+their input were not:
+
+| Fault | Seen | Fix |
+|---|---|---|
+| The refresh cycle took a later call for the end of an event | Mixed values in each reader of updates, within 8 s of a `FeedSender` | It waits for the flag, once the feed has shown one |
+| A refresh's own flag counted as the feed's | A feed without flags had 22% of its updates fresh | Refreshes show nothing |
+| Only the process remembered that its session has flags | The first event after a restart of both publishers in a quiet market was split | The feed mark carries it |
+| The recorder cut a full block inside an event | 8 of 220 parts opened with half an event, fresh | The event moves to the next block |
+| A recording kept the feed step of its last subscribed update | A backtest of three symbols joined 2.6 events on average, so queries saw later prices | An end clears the step, also in stored files |
+| The definition that a CSV row implies had the flag | A symbol's first row split its event | It has none inside an event |

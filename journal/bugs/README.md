@@ -148,6 +148,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Misses of the recovery and failover deadlines in audits](recovery-deadline-misses.md)
 - [A refresh burst overflowed the send buffer](refresh-burst.md)
 - [Symbol moves multiplied the refresh](refresh-grows.md)
+- [A refresh inside a replayed message ends its event](refresh-inside-replayed-message.md)
 - [The refresh cycle repeated the last trade](refresh-repeats-trade.md)
 - [A refresh after the stream's last event blocks an unsequenced standby, or lets it take prices back](refresh-replaces-stream-mark.md)
 - [A failover during a repair cost a snapshot](refusal-outlives-epoch.md)

@@ -87,9 +87,10 @@ MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFil
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
   MeasuredTrace input = measure_files(config, files, options, use);
   const bool is_replay = use != TraceUse::kConversion;
-  if (is_replay) input.trace = complete_event_ends(std::move(input.trace));
+  const bool is_live_feed = is_replay || get_refresh_cycle_ns(config) != 0;
+  if (is_live_feed) input.trace = complete_event_ends(std::move(input.trace));
   input = apply_speed(std::move(input), config);
-  if (is_replay || get_refresh_cycle_ns(config) != 0) input.trace = flatten_snapshots(std::move(input.trace));
+  if (is_live_feed) input.trace = flatten_snapshots(std::move(input.trace));
   if (is_replay) {
     if (input.may_be_stale)
       input.trace = std::make_unique<ExpiringTrace>(std::move(input.trace), max_age_ns, kMaxLookaheadCount);

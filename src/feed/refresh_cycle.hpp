@@ -22,6 +22,7 @@ class RefreshCycle {
   void apply_entry(const Update& entry, std::int64_t time_ns) {
     entry_time_ns_ = time_ns;
     if (!is_marker(entry.kind)) is_inside_event_ = (entry.flags & kEndOfEventFlag) == 0;
+    has_event_flags_ = has_event_flags_ || detail::marks_event_end(entry);
     const bool is_new = entry.kind == UpdateKind::kDefinition && !is_listed(entry.instrument_id);
     if (!table_.is_live() || (is_new && defined_ids_.empty())) position_ns_ = static_cast<double>(time_ns);
     if (is_new) {
@@ -32,11 +33,11 @@ class RefreshCycle {
     table_.apply_entry(entry);
   }
 
-  // Before an entry with time_ns. An event ends at its flag or, in a feed that does not set the flag, when time
-  // advances.
+  // Before an entry with time_ns. A refresh would end an event early. That ends at its flag or, in a feed that does
+  // not set the flag, when time advances.
   [[nodiscard]] bool is_refresh_due(std::int64_t time_ns) const noexcept {
     return (static_cast<double>(time_ns) - position_ns_) * static_cast<double>(defined_ids_.size()) >= cycle_ns_ &&
-           (!is_inside_event_ || time_ns > entry_time_ns_) && table_.is_live();
+           (!is_inside_event_ || (!has_event_flags_ && time_ns > entry_time_ns_)) && table_.is_live();
   }
 
   // Emits the next instrument, and returns the time at which it was due. There must be an instrument.
@@ -75,6 +76,7 @@ class RefreshCycle {
   double position_ns_ = 0;  // When the last refresh was due.
   std::int64_t entry_time_ns_ = 0;
   bool is_inside_event_ = false;
+  bool has_event_flags_ = false;
 };
 
 }  // namespace furlong

@@ -86,6 +86,12 @@ void BufferedTrace::emit_update(std::int64_t clock_time_ns, const Update& update
   if (!first_clock_time_ns_) first_clock_time_ns_ = clock_time_ns;
   last_time_ns_ = std::max(last_time_ns_, compute_scheduled_time_ns(clock_time_ns, *first_clock_time_ns_));
   block_.append(last_time_ns_, update);
+  is_inside_event_ = detail::continues_event(update);
+}
+
+void BufferedTrace::emit_definition(std::int64_t clock_time_ns, Update definition) {
+  if (is_inside_event_) continue_event(definition);
+  emit_update(clock_time_ns, definition);
 }
 
 TraceBuffer BufferedTrace::add_entries(std::size_t count) {

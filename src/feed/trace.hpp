@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "feed/trace_marker.hpp"
+#include "furlong/detail/feed_event.hpp"
 #include "furlong/update.hpp"
 
 namespace furlong {
@@ -73,6 +74,17 @@ class Trace {
   Update update{0, UpdateKind::kFeedGap, kEndOfEventFlag, 0, source_time_ns};
   update.payload_words = {0, missing_count, 0};
   return update;
+}
+
+// Makes `update` the last one of its feed message and event.
+inline void end_event(Update& update) noexcept {
+  detail::set_feed_step(update, detail::kFinalStep);
+  if (detail::continues_event(update)) update.flags |= kEndOfEventFlag;
+}
+
+// Makes the event of `update` go on. A refresh does that only inside a message.
+inline void continue_event(Update& update) noexcept {
+  if ((update.flags & kRefreshFlag) == 0) update.flags &= ~kEndOfEventFlag;
 }
 
 [[nodiscard]] inline std::uint64_t get_missing_count(const Update& feed_gap) noexcept {
@@ -144,6 +156,8 @@ class BufferedTrace : public Trace {
   virtual bool decode_next() { return false; }
   // Schedules `update` at clock_time_ns less the first clock_time_ns, but not before the previous update.
   void emit_update(std::int64_t clock_time_ns, const Update& update);
+  // Emits a definition that the input only implies. It does not end the feed event that it falls into.
+  void emit_definition(std::int64_t clock_time_ns, Update definition);
   // For a decoder that has the scheduled times, and overrides get_start_time_ns.
   void append_entry(std::int64_t time_ns, const Update& entry) { block_.append(time_ns, entry); }
   // The same for `count` entries, which the caller fills in.
@@ -156,6 +170,7 @@ class BufferedTrace : public Trace {
   std::size_t read_index_ = 0;
   std::optional<std::int64_t> first_clock_time_ns_;
   std::int64_t last_time_ns_ = 0;
+  bool is_inside_event_ = false;  // After the last emitted update.
 };
 
 }  // namespace furlong

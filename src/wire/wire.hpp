@@ -155,17 +155,17 @@ struct StatusMessage {
   static auto tie_fields(auto& status) noexcept {
     static_assert(sizeof(StatusMessage) == 368, "append each new field to this list");
     auto& [first, second, third, fourth] = status.epoch_start.continuations;
-    return std::tie(status.header, status.route, status.reason, status.is_fresh, status.padding,
-                    status.snapshot_entry_count, status.flags, status.cookie, status.unavailable_sequence, status.nonce,
-                    status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns, status.highest_epoch,
-                    status.highest_generation, status.feed_generation, status.next_sequence, status.origin_time_ns,
-                    status.feed_position.session_id, status.feed_position.next_sequence,
-                    status.feed_position.partial_update_count, status.coverage.lacks_snapshot,
-                    status.coverage.complete_from, status.feed_mark.feed_time_ns, status.feed_mark.next_sequence,
-                    status.feed_mark.is_trailing, status.feed_mark.is_late, first.previous_epoch, first.first_sequence,
-                    second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence,
-                    fourth.previous_epoch, fourth.first_sequence, status.epoch_start.times.first_origin_time_ns,
-                    status.epoch_start.times.clock_shift_ns, status.epoch_start.feed_generation);
+    return std::tie(
+        status.header, status.route, status.reason, status.is_fresh, status.padding, status.snapshot_entry_count,
+        status.flags, status.cookie, status.unavailable_sequence, status.nonce, status.probe_time_ns,
+        status.publisher_time_ns, status.bound_age_ns, status.highest_epoch, status.highest_generation,
+        status.feed_generation, status.next_sequence, status.origin_time_ns, status.feed_position.session_id,
+        status.feed_position.next_sequence, status.feed_position.partial_update_count, status.coverage.lacks_snapshot,
+        status.coverage.complete_from, status.feed_mark.feed_time_ns, status.feed_mark.next_sequence,
+        status.feed_mark.is_trailing, status.feed_mark.is_late, status.feed_mark.has_event_flags, first.previous_epoch,
+        first.first_sequence, second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence,
+        fourth.previous_epoch, fourth.first_sequence, status.epoch_start.times.first_origin_time_ns,
+        status.epoch_start.times.clock_shift_ns, status.epoch_start.feed_generation);
   }
 };
 

@@ -24,6 +24,14 @@ TEST_F(EventFlag, EachMessageIsAnEventInAFeedWithoutFlags) {
   EXPECT_EQ(get_open_event_sequence(), 0U);
 }
 
+TEST_F(EventFlag, RefreshOfASenderDoesNotShowThatTheFeedHasFlags) {
+  Update refresh = make_bid(1);
+  refresh.flags |= kRefreshFlag;
+  ASSERT_EQ(admit_message(1, {make_opening(1)[0], refresh}), kAccepted);
+  ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
+  EXPECT_EQ(get_open_event_sequence(), 0U);
+}
+
 TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
   ASSERT_EQ(admit_message(1, make_opening(1)), kAccepted);
   ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
@@ -38,6 +46,15 @@ TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
 TEST_F(EventFlag, PublisherThatStartsInsideAnEventDoesNotEndIt) {
   sink_.stream.set_feed_position({static_cast<std::uint64_t>(session_start_ns_), 5});
   sink_.stream.open_event_sequence = 1;
+  ASSERT_EQ(admit_message(5, {clear_flags(make_bid(1))}), kAccepted);
+  EXPECT_NE(get_open_event_sequence(), 0U);
+}
+
+TEST_F(EventFlag, PublisherThatStartsBetweenEventsLearnsOfTheFlagsFromTheMark) {
+  sink_.stream.set_feed_position({static_cast<std::uint64_t>(session_start_ns_), 5});
+  sink_.stream.feed_mark = {.feed_time_ns = get_feed_time_ns(), .next_sequence = 5, .has_event_flags = 1};
+  ASSERT_EQ(admit_heartbeat(5), kAccepted);
+  EXPECT_EQ(admission_.make_mark().has_event_flags, 1);
   ASSERT_EQ(admit_message(5, {clear_flags(make_bid(1))}), kAccepted);
   EXPECT_NE(get_open_event_sequence(), 0U);
 }

@@ -125,6 +125,24 @@ TEST_F(FeedSenderTest, RefreshRepeatsNoTradeWhileTheVolumeIsUnknown) {
   EXPECT_THAT(get_refreshed_kinds(), ElementsAre(UpdateKind::kDefinition, UpdateKind::kQuote));
 }
 
+TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfAnEventThatSpansCalls) {
+  send(opening_, 0);
+  Update part = opening_[1];
+  part.flags = 0;
+  send({part}, 0);
+  EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
+  EXPECT_THAT(send({opening_[1]}, kSecondNs), ElementsAre(opening_[1]));
+  EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
+}
+
+TEST_F(FeedSenderTest, FeedWithoutEventFlagsIsRefreshed) {
+  opening_[1].flags = 0;
+  for (int cycle = 0; cycle < 2; ++cycle) {
+    send(opening_, 0);
+    EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
+  }
+}
+
 TEST_F(FeedSenderTest, SymbolMovesDoNotLengthenTheRefreshCycle) {
   for (std::uint32_t index = 0; index < 20; ++index) send({make_definition(index % 2, 0, make_symbol("IBM"))}, 0);
   EXPECT_EQ(std::ranges::count(get_refreshed_kinds(), UpdateKind::kDefinition), 1);

@@ -100,6 +100,14 @@ class Market:
                 return
             assert time.monotonic() < deadline, [reader.bids for reader in self.readers]
 
+    def restart_active_publisher(self):
+        self.run_until(lambda: any(self.get_counters("is_standby_ready")))
+        active_host, standby_host = self.cluster.wait_for_standby()
+        self.publishers[active_host].kill()
+        self.publishers[active_host].wait()
+        self.publishers[active_host] = self.cluster.start_daemon("publisher", active_host)
+        self.run_until(lambda: self.cluster.get_counter(standby_host, "publisher", "is_active"))
+
     def expect_bids(self, bids, readers=None):
         def has_bids(reader):
             return reader.subscriber.get_status() == furlong.Status.LIVE and reader.bids == bids
@@ -143,14 +151,21 @@ def test_open_event_outlasts_a_network_snapshot_and_a_failover(market):
     cluster.start_daemon("receiver", "gamma")
     market.expect_bids([1], market.add_readers("gamma"))
 
-    market.run_until(lambda: any(market.get_counters("is_standby_ready")))
-    active_host, standby_host = cluster.wait_for_standby()
-    market.publishers[active_host].kill()
-    cluster.start_daemon("publisher", active_host)
-    market.run_until(lambda: cluster.get_counter(standby_host, "publisher", "is_active"))
+    market.restart_active_publisher()
     for host in HOST_NAMES:
         market.add_readers(host)
     market.expect_bids([1])
 
+    market.session.send_updates(updates[2:])
+    market.expect_bids([2] * 3)
+
+
+def test_first_event_after_a_restart_of_every_publisher_is_whole(market):
+    for _ in market.publishers:
+        market.restart_active_publisher()
+        market.expect_bids([1] * 3)
+    updates = encode_event(2)
+    market.session.send_updates(updates[:2])
+    market.expect_bids([1])
     market.session.send_updates(updates[2:])
     market.expect_bids([2] * 3)

@@ -25,4 +25,11 @@ inline void set_feed_step(Update& update, std::uint16_t step) noexcept { update.
          ((update.flags & (kEndOfEventFlag | kRefreshFlag)) == 0 && update.kind != UpdateKind::kFeedGap);
 }
 
+// True if `update` shows that its feed marks the ends of events. A feed that does not may still build other kinds with
+// the make_ functions, and its refreshes may come from a FeedSender.
+[[nodiscard]] inline bool marks_event_end(const Update& update) noexcept {
+  return (update.flags & (kEndOfEventFlag | kRefreshFlag)) == kEndOfEventFlag &&
+         (update.kind <= UpdateKind::kTrade || is_user_kind(update.kind));
+}
+
 }  // namespace furlong::detail

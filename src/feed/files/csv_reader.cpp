@@ -123,7 +123,7 @@ class CsvTrace final : public BufferedTrace {
     const std::int64_t time_ns = row.scheduled_time_ns.value_or(
         row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns);
     if (row.needs_definition && update.kind != UpdateKind::kDefinition)
-      emit_update(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
+      emit_definition(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
     emit_update(time_ns, update);
   }
 

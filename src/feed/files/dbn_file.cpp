@@ -375,7 +375,7 @@ class DbnTrace final : public BufferedTrace {
       throw_error(fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
     const std::uint32_t id = entry->instrument_id;
     if (!entry->needs_definition) return id;
-    emit_update(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
+    emit_definition(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
     // No price is fresh without a valid status, and inputs without status records would never give one.
     if (gap_count_ != 0 && !has_status_record_) {
       emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, TradingStatus::kUnspecified));

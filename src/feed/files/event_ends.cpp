@@ -51,7 +51,7 @@ class EventEndTrace final : public Trace {
       const bool is_cut = interrupts_event(*next);
       const bool has_same_time = entries.times_ns[index + 1 + (next - later.begin())] == entries.times_ns[index] ||
                                  (next->source_time_ns == update.source_time_ns && update.source_time_ns != 0);
-      if (!is_cut && !has_same_time) update.flags |= kEndOfEventFlag;
+      if (!is_cut && !has_same_time) end_event(update);
       if (is_cut || !has_same_time) first_index = index + 1;
     }
     return entries.size();
@@ -71,7 +71,7 @@ class EventEndTrace final : public Trace {
       if (!read_ahead(buffer.size())) {
         count = held_.updates.size();
         const auto last = std::ranges::find_if(held_.updates.rbegin(), held_.updates.rend(), is_open);
-        if (!error_) last->flags |= kEndOfEventFlag;
+        if (!error_) end_event(*last);
         break;
       }
     }

@@ -48,7 +48,7 @@ std::size_t Recorder::poll() {
   const std::size_t update_count = subscriber_.poll(*this);
   adopt_deadline(subscriber_.get_fresh_until_ns());
   // A recording cannot name the instruments of an open event, so it is stale as a whole until the event ends.
-  if (get_fresh_until_ns() >= poll_time_ns_) record_freshness(!is_inside_event_, poll_time_ns_);
+  if (is_inside_event_ || get_fresh_until_ns() >= poll_time_ns_) record_freshness(!is_inside_event_, poll_time_ns_);
   totals_.update_count += update_count;
   if (poll_time_ns_ >= next_flush_ns_) {
     // The queue's limit counts blocks, so while the writing thread is behind it gets only full ones.
@@ -60,6 +60,8 @@ std::size_t Recorder::poll() {
 
 // A recorder that was paused learns only now that it has been stale since its deadline.
 void Recorder::read_clock() {
+  // In a file, a later time would end the event.
+  if (is_inside_event_) record_freshness(false, last_entry_time_ns_);
   const std::int64_t now_ns = subscriber_.get_time_ns();
   poll_time_ns_ = std::max(poll_time_ns_, now_ns - start_time_ns_);
   max_deadline_ns_ = now_ns + get_allowed_age_ns(subscriber_.get_max_age_ns());
@@ -97,9 +99,22 @@ void Recorder::finish() {
 }
 
 inline void Recorder::append_entry(std::int64_t time_ns, const Update& entry) {
-  if (block_.updates.size() == kMaxBlockEntryCount) submit_block();
+  if (block_.updates.size() == kMaxBlockEntryCount) submit_full_block();
   block_.append(time_ns, entry);
   last_entry_time_ns_ = time_ns;
+}
+
+// A part, a killed recorder's file and a running one end at any block, so an unfinished event moves to the next block.
+// One that fills a block is open, and the recording is stale.
+void Recorder::submit_full_block() {
+  const std::size_t end_index = is_inside_event_ && event_index_ != 0 ? event_index_ : block_.updates.size();
+  TraceBlock event;
+  for (std::size_t index = end_index; index < block_.updates.size(); ++index)
+    event.append(block_.times_ns[index], block_.updates[index]);
+  block_.resize(end_index);
+  submit_block();
+  for (std::size_t index = 0; index < event.updates.size(); ++index)
+    block_.append(event.times_ns[index], event.updates[index]);
 }
 
 void Recorder::submit_block() {
@@ -108,6 +123,7 @@ void Recorder::submit_block() {
   static_cast<void>(queue_.push_block(block_));  // Only an error, which this throws, closes the queue early.
   block_.resize(0);
   block_.reserve(kMaxBlockEntryCount);
+  event_index_ = 0;
   next_flush_ns_ = poll_time_ns_ + kFlushIntervalNs;
 }
 
@@ -119,16 +135,16 @@ inline void Recorder::record_position(const ReaderPosition& position) {
 
 void Recorder::on_update(const Update& update, const Delivery& delivery) {
   // The whole event originated before this reading, so its entries get one time.
-  if (!std::exchange(is_inside_event_, true) && !delivery.is_event_end) read_clock();
+  if (!is_inside_event_ && !delivery.is_event_end) read_clock();
   adopt_deadline(subscriber_.get_fresh_until_ns());  // `delivery` has no deadline for an invalid instrument.
+  if (!std::exchange(is_inside_event_, true)) event_index_ = block_.updates.size();
   record_position({delivery.epoch, delivery.sequence - 1});
   ++position_.sequence;
   append_entry(poll_time_ns_, update);
   Update& entry = block_.updates.back();
   entry.instrument_id = get_recorded_id(delivery.instrument);
-  // A file has neither the feed's messages nor the unsubscribed updates, so the flag alone marks an event's end.
-  if (delivery.is_event_end == detail::continues_event({.kind = entry.kind, .flags = entry.flags}))
-    entry.flags = delivery.is_event_end ? entry.flags | kEndOfEventFlag : entry.flags & ~kEndOfEventFlag;
+  // A recording lacks the unsubscribed updates, which can have the end of the event or of its message.
+  delivery.is_event_end ? end_event(entry) : continue_event(entry);
   if (resumed_) [[unlikely]]
     resumed_->table.apply_entry(entry);
 }
@@ -173,6 +189,7 @@ bool Recorder::record_symbol_change(const Snapshot& snapshot) {
 void Recorder::on_gap(const Gap& gap) {
   if (gap.is_part_of_snapshot()) return;
   ++totals_.gap_count;
+  if (is_inside_event_) record_freshness(false, last_entry_time_ns_);
   is_inside_event_ = false;
   record_position({gap.epoch, gap.first_sequence - 1});
   if (gap.cause != GapCause::kFeedGap) {

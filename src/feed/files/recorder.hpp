@@ -67,6 +67,7 @@ class Recorder {
   void record_freshness(bool is_live, std::int64_t time_ns);
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept;
   void slew_clock();
+  void submit_full_block();
   void submit_block();
   void write_blocks();
 
@@ -97,6 +98,7 @@ class Recorder {
   std::uint32_t id_count_ = 0;
   Totals totals_;
   TraceBlock block_;
+  std::size_t event_index_ = 0;  // While is_inside_event_: no entry of block_ below it belongs to that event.
   BlockQueue queue_{kMaxQueuedBlockCount};
   RecordingOutput output_;  // It changes no file unless subscriber_ could be created.
   std::future<void> writing_;

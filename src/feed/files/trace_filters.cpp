@@ -128,6 +128,9 @@ class FlatTrace final : public BufferedTrace {
   void append_update(Update update) {
     if (is_inside_snapshot_ && update.kind == UpdateKind::kTrade)  // As release 0.3 recorded it.
       update.kind = UpdateKind::kLastTrade;
+    // Each update becomes a message of its own, so only its flag can continue the event.
+    if (detail::continues_event(update)) continue_event(update);
+    detail::set_feed_step(update, detail::kFinalStep);
     append_entry(input_.get_time_ns(), update);
     output_time_ns_ = input_.get_time_ns();
   }

@@ -37,11 +37,6 @@ std::span<const Update> skip_to_last_gap(std::span<const Update> updates) noexce
   return gap == reversed.end() ? updates : std::span(std::prev(gap.base()), updates.end());
 }
 
-// Other kinds show nothing: a feed without event flags may still build its definitions with the make_ functions.
-bool marks_event_end(const Update& update) noexcept {
-  return (update.flags & kEndOfEventFlag) != 0 && (update.kind <= UpdateKind::kTrade || is_user_kind(update.kind));
-}
-
 // Feed times never decrease with the sequence. The messages from first_sequence up to `own` have its feed time.
 inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, const FeedMark& own,
                         std::int64_t tolerance_ns) noexcept {
@@ -143,8 +138,8 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
   const UpdateRun run{sequence, Numbering::kOneEach, call.updates.subspan(sequence - call.first_sequence)};
-  has_event_flags_ =
-      has_event_flags_ || std::ranges::any_of(call.updates, marks_event_end) || is_stream_between_messages_of_event();
+  has_event_flags_ = has_event_flags_ || std::ranges::any_of(call.updates, detail::marks_event_end) ||
+                     has_stream_event_flags(sequence);
   if (are_publishable(run.updates, config_)) [[likely]] {
     publish_run(run, message_count == 1);
   } else {
@@ -166,10 +161,13 @@ inline void FeedAdmission::publish_run(const UpdateRun& run, bool is_one_message
   }
 }
 
-// Only a feed with event flags can leave it there, so a publisher that starts inside an event does not end it early.
-bool FeedAdmission::is_stream_between_messages_of_event() const noexcept {
-  return is_stream_in(position_.session_id) && stream_.open_event_sequence != 0 &&
-         stream_.get_feed_position().partial_update_count == 0;
+// What a publisher that started late has missed before feed_sequence. The mark can trail the stream, which only a feed
+// with event flags can leave between two messages of an event.
+bool FeedAdmission::has_stream_event_flags(std::uint64_t feed_sequence) const noexcept {
+  const FeedMark& mark = stream_.feed_mark;
+  return is_stream_in(position_.session_id) &&
+         ((mark.has_event_flags != 0 && feed_sequence >= mark.next_sequence) ||
+          (stream_.open_event_sequence != 0 && stream_.get_feed_position().partial_update_count == 0));
 }
 
 // In a feed that does not mark the ends of its events, each message is one. Otherwise its first event would never end.
@@ -271,7 +269,7 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   has_snapshot_start_ = has_snapshot_start_ || newest_.next_sequence == 0;
-  has_event_flags_ = has_event_flags_ || std::ranges::any_of(snapshot.updates, marks_event_end);
+  has_event_flags_ = has_event_flags_ || std::ranges::any_of(snapshot.updates, detail::marks_event_end);
   sink_.load_snapshot(skip_to_last_gap(snapshot.updates), now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return check_updates(snapshot.updates, config_);
@@ -318,6 +316,7 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
   mark.is_trailing = mark.next_sequence < position_.next_sequence ? 1 : 0;
+  mark.has_event_flags = has_event_flags_ || has_stream_event_flags(mark.next_sequence) ? 1 : 0;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   return is_empty(position_) ? FeedMark{std::max(empty_time_ns, heartbeat_time_ns_), 1} : mark;

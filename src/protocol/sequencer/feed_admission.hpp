@@ -76,7 +76,7 @@ class FeedAdmission {
   PublishResult publish_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   // `run` has the updates of one message if is_one_message, and otherwise one for each message.
   void publish_run(const UpdateRun& run, bool is_one_message) noexcept;
-  [[nodiscard]] bool is_stream_between_messages_of_event() const noexcept;
+  [[nodiscard]] bool has_stream_event_flags(std::uint64_t feed_sequence) const noexcept;
   void publish_message_ends(UpdateRun run) noexcept;
   PublishResult publish_invalid_run(UpdateRun run, bool is_one_message, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_implausible_jump(const FeedBatch& call) const noexcept;
