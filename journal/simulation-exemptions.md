@@ -45,6 +45,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - Heartbeats without a time make nothing fresh, so they get one after the faults, and in failovers of a rare unsequenced feed.
 - A late standby may supply a more complete table in the second half of constant faults, which takes two epochs instead of one.
 - Like the operator, handlers load no snapshot in the last 2.5 s of constant faults.
+- After a handler has passed a message without its content, P7 requires no earlier field from a standby that had joined late. Their streams differ, so it discards the table that it copied.
 - A handler's snapshot need not reach readers once its publisher has asked for another.
 - A sender that restarts under its old session start has later feed times than before (by 6 ms if its clock is in a standstill). One whose clock also stands still sends what
   looks like a retransmission. Its content differs, but no publisher keeps content, and a lost datagram would hide that too.

@@ -284,6 +284,17 @@ bool can_supply_state(const World& world, const FeedLine& line) {
          (is_timely || (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) && !has_stated_loss));
 }
 
+// The index after the last message of the feed's run that a handler passed without its content. A standby then differs
+// from the stream, and discards a table that it had copied from that.
+std::uint64_t find_emptied_end(const World& world) {
+  std::uint64_t end_index = 0;
+  for (const auto& [host_index, run_index, sequence] : world.truth.emptied_messages) {
+    if (run_index == world.feed.get_run_index())
+      end_index = std::max(end_index, world.feed.get_run().find_index({0, sequence + 1}).value_or(0));
+  }
+  return end_index;
+}
+
 // P7. Tables are never merged, so a reader has all that one of them has: that of a publisher with the whole feed, or
 // else of one with a snapshot, or else of the one with the earliest gap.
 void check_completeness(World& world, ReaderChecker& reader) {
@@ -297,8 +308,8 @@ void check_completeness(World& world, ReaderChecker& reader) {
     if (!first_index || !can_supply_state(world, world.feed_lines[host_index])) continue;
     // A standby that has found an altered quote cannot tell whether its own state is the wrong one.
     const std::uint64_t index =
-        std::max({*first_index, run.get_gap_end_index(), get_index(world.truth.contradicted_end),
-                  get_index(world.truth.differing_ends[host_index])});
+        std::max({*first_index, *first_index != 0 ? find_emptied_end(world) : 0, run.get_gap_end_index(),
+                  get_index(world.truth.contradicted_end), get_index(world.truth.differing_ends[host_index])});
     if (index == 0 || !has_snapshot)
       reader.check_completeness(index, "P7: a field stays invalid although a running publisher has it");
     const std::optional<std::uint64_t> sequence = handler->find_snapshot_sequence();
