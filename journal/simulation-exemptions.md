@@ -68,6 +68,16 @@ stream's sequence maps to the feed without reading any ring.
 | A second reset was needed | A publisher without a table took its wrong session for one from after the reset; a reader missed its segment's first generation | The first epoch that it knew of decides; the reader reads it at every check |
 | An interrupted replay reported `ready`, and its readers named no remedy | It had taken a slow host's report for another publisher; a stale flag hid the conflict | The interruption and the conflict come first |
 
+Seeds are not comparable between rows, since each commit can change the draws. A core runs about ten a second.
+
+| Commit | Seeds | Wrong answers | Other violations | Causes |
+|---|---|---|---|---|
+| f4a44dc | 8,000 from 10,000 | 1 | 11 | 5 of the product, and the rest of the model |
+| c4532fd | 25,000 from 100,000 and 30,000 from 200,000 | 3 | 4 | The reader's position (2), one of the arrival model; late standbys and resets |
+| c4532fd | 15,000 with added kinds | 0 | 5 | Resets under wrong wall clocks, and the model |
+| 9b5bbdc | 15,000 from 300,000 | 0 | 7 | Five were the takeovers after a stated loss |
+| 5f55185, b6f5550 | 35,000 from 3,000,000 | 0 | 3 | All of the model: a refused call under a reused session start, snapshots during constant faults, a discarded copy |
+
 The sections below describe the simulation before those rules.
 
 ## What the new checkers found
