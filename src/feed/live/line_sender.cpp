@@ -69,6 +69,8 @@ LineSender::LineSender(const LineSenderOptions& options)
 }
 
 void LineSender::send(const FeedBatch& message) noexcept {
+  if (keys_ && get_time_ns() >= next_reload_ns_) [[unlikely]]
+    reload_keys();
   FeedBatch rest = message;
   do {
     const DatagramBatch batch = encoder_.encode_batch(rest);
@@ -97,7 +99,6 @@ void LineSender::answer_probes(std::int64_t session_start_ns,
       }
     }
   }
-  if (keys_ && get_time_ns() >= next_reload_ns_) reload_keys();
 }
 
 void LineSender::reload_keys() noexcept {

@@ -39,9 +39,9 @@ class LineSender {
   explicit LineSender(const LineSenderOptions& options);
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
+  // It first reloads the keys if they are a second old, since a sender has no thread that could.
   void send(const FeedBatch& message) noexcept;
   // Replies to the waiting clock probes. get_source_time_ns is called after each has been received.
-  // Once a second it also reloads the keys, since a sender has no other occasion for that.
   void answer_probes(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
 
   // Messages of this many updates typically take one system call, and larger ones raise the rate little.
