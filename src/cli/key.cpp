@@ -17,28 +17,35 @@ void create_key(const std::string& path) {
   fmt::print("Created {}. Copy it to every host, and let only the daemons' user read it.\n", path);
 }
 
-std::vector<SecretKey> read_rotated_keys(const std::string& path, std::size_t expected_count, std::string_view remedy) {
-  std::vector<SecretKey> keys = read_key_file(path);
-  if (keys.size() != expected_count) {
+KeyFile read_rotated_keys(const std::string& path, std::size_t expected_count, std::string_view remedy) {
+  KeyFile content = read_key_file(path);
+  if (content.keys.size() != expected_count) {
     throw std::runtime_error(
-        fmt::format("{}: expected key_count={}, found {}; {}", path, expected_count, keys.size(), remedy));
+        fmt::format("{}: expected key_count={}, found {}; {}", path, expected_count, content.keys.size(), remedy));
   }
-  return keys;
+  return content;
 }
 
 void add_key(const std::string& path) {
-  replace_key_file(path, {read_rotated_keys(path, 1, "finish the last rotation first").front(), generate_secret_key()});
+  const SecretKey old_key = read_rotated_keys(path, 1, "finish the last rotation first").keys[0];
+  replace_key_file(path, {.keys = {old_key, generate_secret_key()}, .is_last_pending = true});
   fmt::print("{} now accepts a new key. {} `furlong key promote`.\n", path, kNextRotationStep);
 }
 
+// Without the checks of is_last_pending, a repeated or omitted promotion would end the rotation with the old key.
 void promote_key(const std::string& path) {
-  const std::vector<SecretKey> keys = read_rotated_keys(path, 2, "run `furlong key add` first");
-  replace_key_file(path, {keys[1], keys[0]});
-  fmt::print("{} now sends with its other key. {} `furlong key retire`.\n", path, kNextRotationStep);
+  const auto [keys, is_last_pending] = read_rotated_keys(path, 2, "run `furlong key add` first");
+  if (!is_last_pending)
+    throw std::runtime_error(fmt::format("{}: no key is pending; the next step is `furlong key retire`", path));
+  replace_key_file(path, {.keys = {keys[1], keys[0]}});
+  fmt::print("{} now sends with the new key. {} `furlong key retire`.\n", path, kNextRotationStep);
 }
 
 void retire_key(const std::string& path) {
-  replace_key_file(path, {read_rotated_keys(path, 2, "no key is left to retire").front()});
+  const auto [keys, is_last_pending] = read_rotated_keys(path, 2, "no key is left to retire");
+  if (is_last_pending)
+    throw std::runtime_error(fmt::format("{}: the new key is pending; run `furlong key promote` first", path));
+  replace_key_file(path, {.keys = {keys[0]}});
   fmt::print("{} now accepts only the key that it sends with. Copy it to every host, and reload every daemon.\n", path);
 }
 
@@ -55,8 +62,8 @@ void add_key_command(CLI::App& app) {
   };
   add_step("create", "Write a new file with a random key", create_key);
   add_step("add", "Rotation, step 1: also accept a new key", add_key);
-  add_step("promote", "Rotation, step 2: send with the other key", promote_key);
-  add_step("retire", "Rotation, step 3: stop accepting the key that is not used for sending", retire_key);
+  add_step("promote", "Rotation, step 2: send with the new key", promote_key);
+  add_step("retire", "Rotation, step 3: stop accepting the old key", retire_key);
 }
 
 }  // namespace furlong

@@ -13,7 +13,7 @@ std::shared_ptr<KeyStore> make_key_store(std::string_view purpose, const Config&
   if (key_path.empty() && missing_key_message.empty()) return nullptr;
   return std::make_shared<KeyStore>(purpose, config.cluster.stream, [=, config_path = config.path] {
     if (key_path.empty()) throw ConfigError(fmt::format("{}: {}", config_path, missing_key_message));
-    return read_key_file(key_path);
+    return read_key_file(key_path).keys;
   });
 }
 

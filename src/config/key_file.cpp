@@ -18,6 +18,7 @@ namespace furlong {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 4096;
+constexpr std::string_view kPendingWord = "pending";
 
 std::optional<SecretKey> parse_key(std::string_view text) {
   SecretKey key{};
@@ -33,9 +34,10 @@ std::optional<SecretKey> parse_key(std::string_view text) {
 
 // Writes a file beside `path`, and calls publish_file(descriptor, its path), which returns whether it succeeded.
 template <typename PublishFile>
-void write_key_file(const std::string& path, const std::vector<SecretKey>& keys, PublishFile publish_file) {
+void write_key_file(const std::string& path, const KeyFile& content, PublishFile publish_file) {
   std::string text;
-  for (const SecretKey& key : keys) text += fmt::format("{:02x}\n", fmt::join(key, ""));
+  for (const SecretKey& key : content.keys) text += fmt::format("{:02x}\n", fmt::join(key, ""));
+  if (content.is_last_pending) text.insert(text.size() - 1, fmt::format(" {}", kPendingWord));
   std::string temporary_path = path + ".XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   errno = file.is_open() ? ENOSPC : errno;  // For a short write.
@@ -48,7 +50,7 @@ void write_key_file(const std::string& path, const std::vector<SecretKey>& keys,
 
 }  // namespace
 
-std::vector<SecretKey> read_key_file(const std::string& path) {
+KeyFile read_key_file(const std::string& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   std::string text(kMaxFileSize + 1, '\0');
   struct stat status {};
@@ -66,9 +68,12 @@ std::vector<SecretKey> read_key_file(const std::string& path) {
                                   path, status.st_mode & ALLPERMS, path));
   }
   text.resize(static_cast<std::size_t>(size));
-  std::vector<SecretKey> keys;
+  KeyFile content;
+  std::vector<SecretKey>& keys = content.keys;
   std::istringstream words(text);
   for (std::string word; words >> word;) {
+    content.is_last_pending = word == kPendingWord;
+    if (content.is_last_pending) continue;
     const std::optional<SecretKey> key = parse_key(word);
     if (!key) throw ConfigError(fmt::format("{}: key {} is not 64 hexadecimal digits", path, keys.size() + 1));
     keys.push_back(*key);
@@ -77,17 +82,17 @@ std::vector<SecretKey> read_key_file(const std::string& path) {
     throw ConfigError(fmt::format("{}: a key file has 1 to {} keys in at most {} bytes, found key_count={}", path,
                                   kMaxKeyCount, kMaxFileSize, keys.size()));
   }
-  return keys;
+  return content;
 }
 
 void create_key_file(const std::string& path, const std::vector<SecretKey>& keys) {
-  write_key_file(path, keys,
+  write_key_file(path, {keys},
                  [&](int /*descriptor*/, const char* new_path) { return link(new_path, path.c_str()) == 0; });
 }
 
-void replace_key_file(const std::string& path, const std::vector<SecretKey>& keys) {
+void replace_key_file(const std::string& path, const KeyFile& content) {
   const std::string target_path = std::filesystem::canonical(path);  // A symbolic link stays one.
-  write_key_file(target_path, keys, [&](int descriptor, const char* new_path) {
+  write_key_file(target_path, content, [&](int descriptor, const char* new_path) {
     struct stat status {};
     return stat(target_path.c_str(), &status) == 0 && fchown(descriptor, status.st_uid, status.st_gid) == 0 &&
            fchmod(descriptor, status.st_mode & ACCESSPERMS) == 0 && rename(new_path, target_path.c_str()) == 0;

@@ -127,8 +127,10 @@ def test_key_command_replaces_no_key_and_keeps_the_order_of_a_rotation(cluster):
     assert path.read_text() == old_key
     cluster.run_command("key", "add", path)
     assert "finish the last rotation" in cluster.run_command("key", "add", path, expected_status=1).stderr
-    new_key = path.read_text().removeprefix(old_key)
+    assert "key promote" in cluster.run_command("key", "retire", path, expected_status=1).stderr
+    new_key = path.read_text().removeprefix(old_key).replace(" pending", "")
     cluster.run_command("key", "promote", path)
+    assert "key retire" in cluster.run_command("key", "promote", path, expected_status=1).stderr
     assert path.read_text() == new_key + old_key
     cluster.run_command("key", "retire", path)
     assert path.read_text() == new_key

@@ -36,7 +36,7 @@ TEST_F(KeyFileTest, NewFileIsPrivateAndReplacesNone) {
   create_key_file(path, keys);
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_THROW(create_key_file(path, {generate_secret_key()}), std::system_error);
-  EXPECT_EQ(read_key_file(path), keys);
+  EXPECT_EQ(read_key_file(path).keys, keys);
   EXPECT_NE(keys[0], keys[1]);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 1);
 }
@@ -45,8 +45,9 @@ TEST_F(KeyFileTest, ReplacementKeepsThePermissionsAndASymbolicLink) {
   create_key_file(path, {keys[1]});
   std::filesystem::permissions(path, perms::owner_read | perms::group_read);
   std::filesystem::create_symlink(path, path + ".link");
-  replace_key_file(path + ".link", keys);
-  EXPECT_EQ(read_key_file(path), keys);
+  replace_key_file(path + ".link", {keys, true});
+  EXPECT_TRUE(read_key_file(path).is_last_pending);
+  EXPECT_EQ(read_key_file(path).keys, keys);
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::group_read);
 }
 
@@ -67,7 +68,7 @@ TEST_F(KeyFileTest, ErrorNamesTheCauseAndNoKey) {
     expect_error(expected);
   }
   write_text(key + "\r\n\n");
-  EXPECT_EQ(read_key_file(path).size(), 1U);
+  EXPECT_EQ(read_key_file(path).keys.size(), 1U);
   std::filesystem::permissions(path, perms::others_read, std::filesystem::perm_options::add);
   expect_error("chmod o=");
 }

@@ -75,7 +75,7 @@ std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int6
                                    .send_buffer_bytes = 16 << 20};
   if (!options.key_path.empty()) {
     sender_options.keys = std::make_shared<KeyStore>(kFeedKeyPurpose, options.stream,
-                                                     [path = options.key_path] { return read_key_file(path); });
+                                                     [path = options.key_path] { return read_key_file(path).keys; });
   }
   for (const std::string& text : options.destinations) {
     const sockaddr_in endpoint = parse_endpoint(text);
