@@ -178,5 +178,18 @@ TEST_F(RotationFixture, StandbyTakesOverWithADeadForwarder) {
   EXPECT_GT(get_count(kStandby, Counter::kForwardingHosts), 0);
 }
 
+// The new publisher's recovery server answers a probe in less time than the first batch takes for its two hops.
+TEST_F(RotationFixture, TakeoverAfterALongSilenceCausesNoRepairOfItsBacklog) {
+  world_.config.takeover_timeout_ns = 100 * kMillisecondNs;
+  world_.network.impair(
+      {.end_ns = 9 * kSecondNs, .source_mask = ~0b11U, .port_mask = kLivePortMask, .delay_ns = 600 * kMicrosecondNs});
+  world_.run_for(100 * kMillisecondNs);
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
+  world_.run_for(80 * kMillisecondNs);
+  const std::uint64_t missed_count = get_total(Counter::kUpdatesMissed);
+  EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 500 * kMillisecondNs);
+  EXPECT_EQ(get_total(Counter::kUpdatesMissed), missed_count);
+}
+
 }  // namespace
 }  // namespace furlong::simulation

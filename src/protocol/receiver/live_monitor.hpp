@@ -22,6 +22,8 @@ class LiveMonitor {
     advance_ns_ = now_ns;
     is_bypassed_ = false;
   }
+  // A sender has announced its epoch on the live path, so its first data is on the way.
+  void on_epoch_start(std::int64_t now_ns) noexcept { arrival_ns_ = now_ns; }
   // Returns whether the stream advances at another host, while no live data reaches this one.
   bool on_status(std::int64_t origin_time_ns, std::int64_t drained_ns) noexcept {
     const bool is_ahead = is_silent(drained_ns) && origin_time_ns - kSilenceNs > origin_time_ns_;

@@ -342,6 +342,11 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     for (const std::size_t index : {0, 1})
       find_path(context_.counters, PathKind::kReceivedGroup, index).expected_count.add();
   }
+  // That data takes a hop more than a server's status, which would otherwise make its whole backlog a hole.
+  if (shards_ && !message.is_from_server && status.reason == StatusReason::kAnnouncement &&
+      (status.flags & kOriginFlag) != 0) {
+    live_monitor_.on_epoch_start(now_ns);
+  }
   on_refusal(status, message.host_index, now_ns);
 }
 
