@@ -125,7 +125,7 @@ TEST(RecoveryUnderStalls, RepairsTheBacklogOfAPreemptedSenderAtMostTwice) {
     cluster.get_host(0).sender_thread.paused_until_ns = cluster.get_time_ns() + 30 * kMillisecondNs;
     cluster.run_for(67 * kMillisecondNs);
   }
-  EXPECT_LT(cluster.get_recovery_size() - initial_size, 2 * kStallCount * 60'000 * TimedCluster::kMaxUpdateSize);
+  EXPECT_LT(cluster.get_recovery_size() - initial_size, 2 * kStallCount * 60'000 * TimedCluster::kUpdateSize);
 }
 
 TEST(RecoveryUnderStalls, RequestsNoBacklogOfAPreemptedSender) {
@@ -160,7 +160,7 @@ TEST(RecoveryUnderStalls, RepairsASharedOutageAtMostThreeTimes) {
           cluster.get_time_ns() + random.draw(0, 30) * kMillisecondNs;
     run_with_stalls(cluster, 100 * kMicrosecondNs, 600, random);
   }
-  EXPECT_LT(cluster.get_recovery_size() - initial_size, 3 * kOutageCount * 20'000 * TimedCluster::kMaxUpdateSize);
+  EXPECT_LT(cluster.get_recovery_size() - initial_size, 3 * kOutageCount * 20'000 * TimedCluster::kUpdateSize);
 }
 
 }  // namespace

@@ -12,9 +12,8 @@ namespace furlong::simulation {
 class TimedCluster {
  public:
   static constexpr std::uint32_t kFirstPlainHost = 3;
-  // An update has random values, and takes between these numbers of bytes in a full datagram.
-  static constexpr std::uint64_t kMinUpdateSize = 20;
-  static constexpr std::uint64_t kMaxUpdateSize = 24;
+  // An update has random values, and takes 2% to 7% more than this many bytes in a repair, with the headers.
+  static constexpr std::uint64_t kUpdateSize = 20;
 
   struct Options {
     std::uint32_t host_count = 6;

@@ -120,14 +120,14 @@ std::uint64_t repair_long_outage(TimedCluster& cluster, std::size_t begin, std::
 TEST(LongOutage, OfOneRecoveryHostIsRepairedByUnicast) {
   TimedCluster cluster({.host_count = 6, .ring_slots = 1U << 20U});
   EXPECT_EQ(repair_long_outage(cluster, 2, 3), 0U);
-  EXPECT_GE(cluster.get_total(Counter::kRepairUnicastBytes), 200'000 * TimedCluster::kMinUpdateSize);
+  EXPECT_GE(cluster.get_total(Counter::kRepairUnicastBytes), 200'000 * TimedCluster::kUpdateSize);
 }
 
 TEST(LongOutage, OfAllHostsCostsLessThanThreeTimesItsSize) {
   TimedCluster cluster({.host_count = 10, .ring_slots = 1U << 20U});
   const std::uint64_t multicast_size = repair_long_outage(cluster, 1, 10);
   EXPECT_GT(multicast_size, 0U);
-  EXPECT_LT(multicast_size + cluster.get_total(Counter::kRepairUnicastBytes), 600'000 * TimedCluster::kMaxUpdateSize);
+  EXPECT_LT(multicast_size + cluster.get_total(Counter::kRepairUnicastBytes), 600'000 * TimedCluster::kUpdateSize);
 }
 
 // The parameter is the index of the impaired server's host.
@@ -182,8 +182,9 @@ TEST_P(SharedOutage, CostsOneRequestOfEachHostAndOneMulticast) {
   cluster.set_loss_probability(0);
   cluster.updates_per_second = 2'000'000;
   EXPECT_LT(cluster.run_for(15 * kMillisecondNs).last_stale_ns, 3 * delay_ns + kMillisecondNs);
-  const std::uint64_t lost_size = cluster.get_count(kPlainHost, Counter::kUpdatesMissed) * TimedCluster::kMaxUpdateSize;
-  EXPECT_LT(cluster.get_recovery_size() - sent_size, lost_size * 11 / 10);
+  const std::uint64_t lost_size = cluster.get_count(kPlainHost, Counter::kUpdatesMissed) * TimedCluster::kUpdateSize;
+  constexpr std::uint64_t kUnfittedSize = 4096;  // A server's first 1,024 updates precede the fit of its layout.
+  EXPECT_LT(cluster.get_recovery_size() - sent_size, lost_size * 11 / 10 + kUnfittedSize);
   EXPECT_EQ(cluster.get_total(Counter::kRepairRequestsSent), host_count - 1);
   EXPECT_EQ(cluster.get_count(0, Counter::kRequestsReceived) - root_request_count, 2U);
 }

@@ -147,7 +147,14 @@ TEST_P(PackedFrameTest, HasTheDocumentedLayout) {
   };
   // Attributes, origin, price, time, spread, id and sizes: all narrow, all wide, and a trade.
   append_fields({{1, 2}, {1234, 14}, {5, 3}, {2, 4}, {77, 9}, {3, 5}, {4, 5}});
-  append_fields({{0b01'1110, 6}, {300, 10}, {(1 << 29) - 7, 30}, {(1 << 19) - 9, 20}, {1 << 11, 12}, {78, 9}, {0, 17}, {137, 17}});
+  append_fields({{0b01'1110, 6},
+                 {300, 10},
+                 {(1 << 29) - 7, 30},
+                 {(1 << 19) - 9, 20},
+                 {1 << 11, 12},
+                 {78, 9},
+                 {0, 17},
+                 {137, 17}});
   append_fields({{1, 6}, {0, 2}, {1235, 14}, {0, 3}, {250, 12}, {79, 9}, {0, 5}, {9, 17}});
   append_bytes({0x12, 0x16, 0x00, 0x00, 0x10, 5, 80, 0, 0, 0, 3, 1, 4});  // A status.
   append_bytes({0, 0, 0x00, 0x7F, 0x68, 0x80 | 13});                      // Padding and the control bytes.
@@ -195,8 +202,10 @@ TEST_P(PackedFrameTest, GeneratedFeedTakesUnderNineBytes) {
   ASSERT_TRUE(read_block(generator, block, 500'000));
   std::size_t index = 0;
   const Records records = make_records(block.updates.size(), [&] { return block.updates[index++]; });
-  EXPECT_LT(expect_round_trip(std::span(records).first(120'000)), 20);  // The opening.
-  EXPECT_LT(expect_round_trip(std::span(records).subspan(120'000)), 9);
+  EXPECT_LT(expect_round_trip(std::span(records).first(120'000)), 20);            // The opening.
+  EXPECT_LT(expect_round_trip(std::span(records).subspan(120'000, 40'000)), 11);  // The layout adapts.
+  for (std::size_t begin = 160'000; begin < records.size(); begin += 20'000)
+    EXPECT_LT(expect_round_trip(std::span(records).subspan(begin, 20'000)), 9) << "begin=" << begin;
 }
 
 TEST_P(PackedFrameTest, DivisorsFollowTheData) {
