@@ -286,15 +286,31 @@ TEST_F(LinkedFeedTest, InvalidStatusOutlastsTheNextSequence) {
   expect_failover_without_a_gap();
 }
 
-TEST_F(LinkedFeedTest, LossOfOneHandlerCostsReadersNoField) {
+TEST_F(LinkedFeedTest, MessageThatOneHandlerSkipsCostsReadersNoField) {
   open_session(100);
+  const std::vector trade{make_trade(0, 0, {100, 1})};
   for (const bool is_active : {false, true}) {
-    std::ranges::find(publishers_, is_active, &Publisher::is_active)->publish_feed_gap();
-    publish_message({make_trade(0, 0, {100, 1})});
+    Publisher& other = *std::ranges::find(publishers_, !is_active, &Publisher::is_active);
+    EXPECT_EQ(other.publish_message({session_start_ns_, next_sequence_++, read_wall_clock_ns(), get_time_ns(), trade}),
+              kAccepted);
+    publish_message(trade);
     ASSERT_TRUE(poll_until(
-        [&] { return subscriber_->get_fresh_volume(kInstrument) == (is_active ? 2U : 1U) && has_ready_standby(); }));
+        [&] { return subscriber_->get_fresh_volume(kInstrument) == (is_active ? 4U : 2U) && has_ready_standby(); }));
     EXPECT_EQ(get_fresh_bid(), 100);
   }
+}
+
+TEST_F(LinkedFeedTest, StatedLossCostsReadersNoFieldUntilTheOtherHandlerStatesItToo) {
+  open_session(100);
+  Publisher& first = *std::ranges::find(publishers_, true, &Publisher::is_active);
+  Publisher& second = *std::ranges::find(publishers_, false, &Publisher::is_active);
+  first.publish_feed_gap();
+  publish_message({make_trade(0, 0, {100, 1})});
+  ASSERT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(kInstrument) == 1U && !first.is_active(); }));
+  EXPECT_EQ(get_fresh_bid(), 100);
+  second.publish_feed_gap();
+  publish_message({make_trade(0, 0, {100, 1})});
+  expect_nothing_fresh();
 }
 
 TEST_F(LinkedFeedTest, SnapshotOfOnlyTheStandbyReplacesAStreamWithAFeedGap) {
