@@ -51,7 +51,38 @@ There the cost is in system calls, not bytes, and each shard costs every host on
 | A forwarder cannot join sealed fragments, so a backlog did not make its work cheaper | The batch interval is at least an eighth of the median sample's round trip |
 | The run with 1,630 ms: a sudden delay of all hosts made all silent, and the sender fell back to 58 direct copies | Silence is relative to the median host too. A common silence must last 8 ms for each host |
 
-Both tables of results precede these changes.
+Both tables of results precede these changes, which were measured only together.
+
+## Against fixed relays
+
+The same machine, three alternating runs each. Both sides have packed frames: 370c07f has fixed relays, and ca7891b the rotation. Readers sleep in the first and third scenario.
+
+| Scenario | Measure | Fixed relays | Rotation |
+|---|---|---|---|
+| `unicast-design-load` | p50, ms | 11-21 | 6.3-6.9 |
+| | p99, ms | 354-407 | 16-26 |
+| | Gaps | 184-212 | 4 |
+| | Hosts that missed live updates, of 22 | 22 | 1-2 |
+| | Publisher's bytes for each update | 23-24 | 17-18 |
+| `slow-relay` | p99, ms | 3.7-9.9 | 0.29-0.74 |
+| | Updates missed | 2.8M-3.6M | 1,100-8,200 |
+| `unicast-many-hosts` | p50, ms | 10-33 | 2.3-3.2 |
+| | p99, ms | 157-165 | 103-152 |
+| | Gaps | 0 | 0-5 |
+| `unicast-relays` | Longest recovery, ms | 167-205 | 103-115 |
+
+`unicast-many-hosts` runs 59 hosts' network stacks on 32 cores, and the rotation copies 1.5 to 2 times the bytes into each. Its bursts still make readers stale.
+
+Small clusters without relays, at 2M updates/s with 10M/s bursts and no fault:
+
+| Hosts besides the publisher | Direct: p50, µs | Now | Direct: p99, µs | Now | Direct: publisher's bytes for each update | Now |
+|---|---|---|---|---|---|---|
+| 3, which stays direct | 38-49 | 37-47 | 115-696 | 132-275 | 30-32 | 31-32 |
+| 4 | 51-56 | 88-99 | 327-706 | 286-565 | 39-40 | 21 |
+| 8 | 89-118 | 155-167 | 423-965 | 386-653 | 71-73 | 19-20 |
+
+From four hosts on, the hop and the forwarder's wake-up add 40 to 60 µs to the typical update. Direct sends to four would need 400 MB/s in a burst, so the limit stays there.
+Choosing by the current rate would avoid that cost at low rates, but needs the link's speed, and each switch reorders the stream.
 
 ## Other decisions
 
