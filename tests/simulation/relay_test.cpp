@@ -95,7 +95,9 @@ TEST_P(FaultyForwarder, CostsOthersNoUpdateAndLeavesUntilItRecovers) {
   world_.run_for(10 * kMillisecondNs);
   GetParam().apply(world_, kFaultyHost, world_.now_ns + 400 * kMillisecondNs);
   EXPECT_EQ(count_stale_steps(800), 0);
-  EXPECT_FALSE(find_forwarding_hosts().contains(kFaultyHost));
+  const std::set<std::uint32_t> indexes = find_forwarding_hosts();
+  EXPECT_FALSE(indexes.contains(kFaultyHost));
+  EXPECT_EQ(indexes.size(), kMemberCount - 1);
   EXPECT_EQ(get_count(kPrimary, Counter::kFailedRelayAddress), world_.config.hosts[kFaultyHost].address);
   world_.run_for(1100 * kMillisecondNs);
   EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
@@ -152,6 +154,14 @@ TEST_F(RotationFixture, SlownessOfAllHostsKeepsTheLoadSpread) {
     world_.step();
     ASSERT_GE(get_count(kPrimary, Counter::kForwardingHosts), kMemberCount / 2);
   }
+}
+
+TEST_F(RotationFixture, AllHostsForwardAgainAfterAPauseOfTheSender) {
+  world_.config.takeover_timeout_ns = kSecondNs;
+  world_.hosts[kPrimary]->sender_thread.paused_until_ns = world_.now_ns + 330 * kMillisecondNs;
+  world_.run_for(600 * kMillisecondNs);
+  EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
 TEST_F(RotationFixture, OneFragmentOfAHigherEpochDoesNotCutAHostOff) {
