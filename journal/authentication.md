@@ -1,7 +1,7 @@
 # One envelope, authentication and its nonces
 
 **Problem.** [A source address was the only credential](bugs/unauthenticated-datagrams.md), and every added field needed a new format and a stop of the whole cluster.
-[docs/wire-format.md](../docs/wire-format.md#envelope) has the bytes. This design has had no independent review yet; the claims to check are numbered.
+[docs/wire-format.md](../docs/wire-format.md#envelope) has the bytes. The claims are numbered for [the review](#an-independent-review).
 
 ## The attacker
 
@@ -78,3 +78,27 @@ The envelope has the body's size, so a body can grow in front of its payload. `S
 cannot move a field on the wire. An assertion on each struct's size and a test of every byte catch a field that the list lacks. Separate structs would have needed the same list twice, once for each direction.
 
 The entries of a snapshot still are `InstrumentState`s, and a packed row has fixed fields. More data for each needs a new message type.
+
+## An independent review
+
+The review tried to build a counterexample to each claim, from the code and on real daemons in a network namespace. It found no repeated nonce, no forgery, and no replay that makes a wrong or old price fresh.
+
+**Tags.** `Gmac` gives the tag of a NIST vector, and Nettle's tags up to 8,948 bytes (`gmac_test.cpp`). A whole feed datagram's key, key id and tag also agree with Nettle's HMAC and GCM.
+
+**Replays.** A cluster of 2 publishers and 5 other hosts was recorded through a handover, and started again with empty segments, the same key and other prices. Both recordings (13,000 datagrams with multicast, 38,000 with
+the rotation, the feed's and its clock replies included) were replayed with their source addresses, in order and shuffled. That went on during a publisher's crash, restarts of a receiver and of both publishers, and pauses of the feed's sender.
+None of 39,000 fresh answers had a price of the first run or came later than `max_age` into a pause of the sender. The takeover took as long as without replays, and publishers that got only the old feed started no epoch.
+
+| Claims | Verdict |
+|---|---|
+| 1, 2, 4, 5, 7 | They hold. Repairs, chunks and repeated heartbeats are sealed when they are sent, so none keeps a retired key |
+| 3 | It holds, but only by convention: a copy of a `HostContext` on another thread would race on the counter. The sender and forwarding threads each make their own |
+| 6 | It holds for 60 hosts. With 1,000, the same restarts reach 2^-32 in three weeks, so the advice is one of runs, and not of time |
+| 8 | It holds for updates. Heartbeats of one sequence differ in their origin times and flags, and a receiver ignores the flags of an earlier origin time. A recording from before a restart of the whole cluster has a lower epoch only because an epoch's counter is at least the wall clock in milliseconds. If that clock went back, a replay forces one election |
+| 9 | "Once" holds for each decoder, and not for each process. A publisher has three: active, following and its sender's. Ports are outside the tag too, so a delayed server's announcement can pass for a witness's answer. That can cause a takeover, as dropping can; epochs keep it correct |
+| 10, 11 | They hold. A replayed reply was true when it was made, and its bound only loosens |
+
+| Finding | Change |
+|---|---|
+| `furlong key retire` without `promote`, or after two, deleted the new key, kept the old one and reported success. A rotation for a lost key then revoked nothing | The file marks the added key as `pending`, and each step checks that |
+| A feed's sender reloaded its keys after a send. If it made no call during a rotation, its next updates had the retired key, and became a feed gap | It reloads before the send |
