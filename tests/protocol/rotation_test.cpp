@@ -66,6 +66,13 @@ class ShardTest : public RotationTest {
     sender.send_batch({batch, 100}, now_ns);
     return std::exchange(sent, {});
   }
+  [[nodiscard]] SentDatagram make_fragment_for_forwarder() {
+    while (true) {
+      for (SentDatagram& fragment : encode_batch(make_bytes(10))) {
+        if (fragment.destination.address == 6) return std::move(fragment);
+      }
+    }
+  }
   void receive_fragment(const SentDatagram& fragment) {
     receiver.on_fragments({fragment.bytes, fragment.bytes.size()}, fragment.destination, now_ns, on_batch);
   }
@@ -173,7 +180,7 @@ TEST_F(ShardTest, FollowsAHigherEpochAndIgnoresALowerOne) {
 }
 
 TEST_F(ShardTest, DropsCorruptInconsistentAndUnconfiguredFragments) {
-  const SentDatagram fragment = encode_batch(make_bytes(10))[0];
+  const SentDatagram fragment = make_fragment_for_forwarder();
   for (std::size_t index = 0; index < fragment.bytes.size(); ++index) {
     SentDatagram corrupt = fragment;
     corrupt.bytes[index] ^= std::byte{1};
@@ -190,6 +197,7 @@ TEST_F(ShardTest, DropsCorruptInconsistentAndUnconfiguredFragments) {
                           .shard_index = static_cast<std::uint8_t>(random() % 12),
                           .column_index = static_cast<std::uint8_t>(random() % 130)};
     header.header.epoch = {1, 1};
+    header.forwarder_address = fragment.destination.address;
     header.layout = {static_cast<std::uint16_t>(random()), 100, static_cast<std::uint8_t>(random() % 10),
                      static_cast<std::uint8_t>(random() % 4), static_cast<std::uint8_t>(random() % 140)};
     const bool has_payload = header.layout.data_shard_count != 0 && header.layout.column_count != 0;
@@ -202,8 +210,8 @@ TEST_F(ShardTest, DropsCorruptInconsistentAndUnconfiguredFragments) {
 TEST_F(ShardTest, ForwardsAPublishersFragmentOnceAndUnchangedToEveryOtherKindOfHost) {
   config.hosts[3].is_removed = true;
   config.hosts[4].is_forwarding_allowed = false;
-  const SentDatagram first = encode_batch(make_bytes(10))[0];
-  const SentDatagram second = encode_batch(make_bytes(10))[0];
+  const SentDatagram first = make_fragment_for_forwarder();
+  const SentDatagram second = make_fragment_for_forwarder();
   forward_fragment(second, 7);
   EXPECT_THAT(sent, IsEmpty());
   for (const SentDatagram& fragment : {second, first}) {
@@ -216,14 +224,24 @@ TEST_F(ShardTest, ForwardsAPublishersFragmentOnceAndUnchangedToEveryOtherKindOfH
     }
     EXPECT_THAT(addresses, ElementsAre(6, 7, 8, 9, 10, 11, 12, 13, 14, 3, 5));
   }
-  for (int count = 0; count < 100; ++count) forward_fragment(encode_batch(make_bytes(10))[0]);
+  for (int count = 0; count < 100; ++count) forward_fragment(make_fragment_for_forwarder());
   sent.clear();
   forward_fragment(first);
   EXPECT_THAT(sent, IsEmpty());
 
   config.hosts[5].is_forwarding_allowed = false;
-  forward_fragment(encode_batch(make_bytes(10))[0]);
+  forward_fragment(make_fragment_for_forwarder());
   EXPECT_THAT(sent, IsEmpty());
+}
+
+TEST_F(ShardTest, FragmentIsRefusedAtAndFromAnyHostButItsForwarder) {
+  SentDatagram fragment = encode_batch(make_bytes(10))[0];
+  ASSERT_NE(fragment.destination.address, 6);
+  forward_fragment(fragment);
+  fragment.destination.address = 6;
+  receive_fragment(fragment);
+  EXPECT_THAT(sent, IsEmpty());
+  EXPECT_THAT(released, IsEmpty());
 }
 
 class MembershipTest : public RotationTest {

@@ -165,7 +165,7 @@ TEST_F(RotationFixture, AllHostsForwardAgainAfterAPauseOfTheSender) {
 }
 
 TEST_F(RotationFixture, OneFragmentOfAHigherEpochDoesNotCutAHostOff) {
-  FragmentHeader header{.layout = {2, 2, 2, 2, 1}};
+  FragmentHeader header{.layout = {2, 2, 2, 2, 1}, .forwarder_address = world_.config.hosts.back().address};
   header.header.epoch = {first_epoch_.counter + 5, 1};
   const auto counters = std::make_unique<Counters>();
   const auto bytes = std::make_shared<std::vector<std::byte>>(sizeof(header) + 1);

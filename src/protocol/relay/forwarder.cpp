@@ -7,7 +7,7 @@ void Forwarder::on_datagrams(const DatagramBatch& batch, const Endpoint& source,
   visit_datagrams(batch, [&](std::span<const std::byte> datagram) {
     const auto result = reader_.read_fragment(datagram);
     const Fragment* const fragment = std::get_if<Fragment>(&result);
-    if (fragment == nullptr ||
+    if (fragment == nullptr || fragment->header.forwarder_address != context_.get_host().address ||
         source != context_.config.get_endpoint(fragment->header.publisher_address, Port::kSender))
       return context_.counters[Counter::kRelayDatagramsDropped].add();
     const FragmentHeader& header = fragment->header;

@@ -12,8 +12,8 @@ namespace furlong {
 // Sends the fragments that a publisher gives this host, byte for byte, to every host that is not a publisher. It shares
 // nothing with the host's Receiver, and has a thread of its own. Its transport is the Port::kRelay socket.
 //
-// Invariant: a fragment is forwarded at most once, and only if it came from its publisher, so nothing loops and a
-// replayed datagram is not multiplied.
+// Invariant: a fragment is forwarded at most once, only by the host that it names, and only if it came from its
+// publisher, so nothing loops and a replayed datagram is not multiplied.
 class Forwarder {
  public:
   explicit Forwarder(const HostContext& context) : context_(context), reader_(context.config) {

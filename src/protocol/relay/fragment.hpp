@@ -47,7 +47,8 @@ struct FragmentHeader {
   std::uint32_t reporter_address = 0;  // This host, if any, sends the publisher a receipt.
   std::uint8_t shard_index = 0;
   std::uint8_t column_index = 0;
-  std::array<std::uint8_t, 6> padding{};
+  std::uint16_t padding = 0;
+  std::uint32_t forwarder_address = 0;  // No other host forwards it, or gets the credit for its receipt.
 
   [[nodiscard]] bool is_probe() const noexcept { return layout == BatchLayout{}; }
 };

@@ -29,9 +29,10 @@ class ShardReceiver {
       const auto result = reader_.read_fragment(datagram);
       if (const Counter* const reason = std::get_if<Counter>(&result)) return context_.counters[*reason].add();
       const auto& [header, payload] = *std::get_if<Fragment>(&result);
+      if (header.forwarder_address != source.address) return context_.counters[Counter::kDatagramsUnconfigured].add();
       if (!header.is_probe()) assembler_.add_fragment(header, payload, now_ns);
       release_batches(kNoTimeNs, on_batch);
-      if (header.reporter_address == context_.get_host().address) send_receipt(header, source.address);
+      if (header.reporter_address == context_.get_host().address) send_receipt(header);
     });
   }
 
@@ -47,9 +48,9 @@ class ShardReceiver {
   }
 
  private:
-  void send_receipt(const FragmentHeader& header, std::uint32_t forwarder_address) const noexcept {
+  void send_receipt(const FragmentHeader& header) const noexcept {
     ProbeMessage receipt{
-        .nonce = forwarder_address, .send_time_ns = header.send_time_ns, .purpose = ProbePurpose::kReceipt};
+        .nonce = header.forwarder_address, .send_time_ns = header.send_time_ns, .purpose = ProbePurpose::kReceipt};
     receipt.header.epoch = header.header.epoch;
     context_.send_message(context_.config.get_endpoint(header.publisher_address, Port::kSender), receipt);
   }

@@ -60,6 +60,7 @@ void ShardSender::poll(std::int64_t now_ns) noexcept {
     if (!index) return;
     FragmentHeader probe{.send_time_ns = now_ns, .reporter_address = rotation_.begin_sample(*index, now_ns)};
     probe.header.epoch = epoch_;
+    probe.forwarder_address = context_.config.hosts[*index].address;
     const std::size_t size = write_fragment(context_, probe, {}, datagrams_);
     context_.transport.send(context_.get_endpoint(*index, Port::kRelay), {std::span(datagrams_).first(size), size});
   }
@@ -103,6 +104,7 @@ void ShardSender::send_shard(FragmentHeader header, std::uint32_t host_index) no
   const std::size_t datagram_size = sizeof(header) + payload_size;
   const std::span<const std::byte> shard = std::span(shards_).subspan(header.shard_index * layout.get_shard_size());
   const std::uint32_t reporter_address = header.reporter_address;
+  header.forwarder_address = context_.config.hosts[host_index].address;
   for (std::size_t size = 0; header.column_index < layout.column_count; ++header.column_index) {
     const bool is_last = header.column_index + 1 == layout.column_count;
     header.reporter_address = is_last ? reporter_address : 0;
