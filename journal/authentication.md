@@ -102,3 +102,4 @@ None of 39,000 fresh answers had a price of the first run or came later than `ma
 |---|---|
 | `furlong key retire` without `promote`, or after two, deleted the new key, kept the old one and reported success. A rotation for a lost key then revoked nothing | The file marks the added key as `pending`, and each step checks that |
 | A feed's sender reloaded its keys after a send. If it made no call during a rotation, its next updates had the retired key, and became a feed gap | It reloads before the send |
+| A fragment did not name its forwarder. Sent again to each of 12 hosts, one made 132 copies. It could displace a host's own shard, and its receipt credited the source address | Its tag covers the forwarder's address. The same replay now makes no copy |
