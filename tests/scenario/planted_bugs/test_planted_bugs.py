@@ -31,6 +31,8 @@ EXPECTED_RULES = {
 CONFIG = """
 stream = "planted"
 max_instruments = 1024
+[feed]
+max_clock_error = "0s"
 [network]
 transport = "unicast"
 base_port = 24600
