@@ -17,7 +17,8 @@ constexpr const char* kThird = "CCCCCCCCcccccccc33333333";
 
 // Far above the loads of a poll that gives up on a stopped writer.
 constexpr std::size_t kMaxLoadsPerPoll = 100'000;
-// The loads of a checkpoint, two entries and the first records.
+// The loads of a checkpoint, two entries and the first records. A subscriber with a gap first checks its segment, and
+// gets twice as many.
 constexpr std::size_t kMaxEarlyLoadCount = 105;
 
 void define_two(TestHost& host) {
@@ -211,12 +212,13 @@ std::string find_violation_between(RecordedRace& race, std::size_t first_step, s
 
 std::string find_violation(const Race& description, bool skips_validation) {
   RecordedRace race(description);
+  const std::size_t early_load_count = kMaxEarlyLoadCount * (description.write_before_attach != nullptr ? 2 : 1);
   std::string violation;
   for (std::size_t step = race.get_begin(); step <= race.get_end() && violation.empty();
        step += description.step_stride) {
     violation = find_violation_between(race, race.get_begin(), step, kMaxLoadsPerPoll, skips_validation);
     if (violation.empty())
-      violation = find_violation_between(race, step, race.get_end(), kMaxEarlyLoadCount, skips_validation);
+      violation = find_violation_between(race, step, race.get_end(), early_load_count, skips_validation);
   }
   return violation;
 }

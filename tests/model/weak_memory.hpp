@@ -40,6 +40,7 @@ class WeakMemory {
     std::size_t max_deviation_count = SIZE_MAX;
     std::optional<OrderingSite> weakened_site;  // Its access becomes relaxed, or its fence is removed.
     Shard shard;
+    const void* cursor = nullptr;  // If set, this location has the limit kMaxCursorLoads.
   };
 
   // Memory must reflect the first `begin` steps, all of which happen before the reader starts.
@@ -87,6 +88,8 @@ class WeakMemory {
  private:
   // Two attempts to read a table entry. Later attempts add no behaviour, so they see the writer's final values.
   static constexpr std::size_t kMaxLoadsPerLocation = 6;
+  // A lapped reader checks its segment before the snapshot, which loads the cursor several times without a retry.
+  static constexpr std::size_t kMaxCursorLoads = 12;
   // One attempt to read a slot, in an exhaustive search. A failed attempt has no effect, and each further one would
   // multiply the executions by every order in which the slot's words can appear.
   static constexpr std::size_t kMaxLoadsPerSlotVersion = 2;
@@ -155,7 +158,9 @@ class WeakMemory {
     if (entry == locations_.end()) return std::nullopt;
     Location& location = entry->second;
     const bool is_limited = location.stores.back().is_streamed && options_.max_deviation_count == SIZE_MAX;
-    const std::size_t max_load_count = is_limited ? kMaxLoadsPerSlotVersion : kMaxLoadsPerLocation;
+    const std::size_t max_load_count = address == options_.cursor ? kMaxCursorLoads
+                                       : is_limited               ? kMaxLoadsPerSlotVersion
+                                                                  : kMaxLoadsPerLocation;
     is_writer_visible_ = is_writer_visible_ || ++location.load_count > max_load_count;
     if (is_writer_visible_) return location.stores.back().value;
 

@@ -133,8 +133,10 @@ struct Exploration {
 Exploration explore_race(const WeakRace& weak_race, const std::optional<OrderingSite>& weakened_site) {
   RecordedRace race(weak_race.race);
   race.get_trace().seek(race.get_begin());
-  WeakMemory memory(race.get_trace().get_steps(), race.get_begin(),
-                    {weak_race.max_deviation_count, weakened_site, weak_race.shard});
+  const void* const cursor = &reinterpret_cast<const SegmentHeader*>(race.get_host().get_bytes().data())->cursor;
+  WeakMemory memory(
+      race.get_trace().get_steps(), race.get_begin(),
+      {weak_race.max_deviation_count, weakened_site, weak_race.shard, weak_race.laps_reader ? cursor : nullptr});
   Exploration exploration;
   for (bool has_more = true; has_more && exploration.violation.empty();) {
     const std::unique_ptr<CheckingReader> reader = race.start_reader();
@@ -233,6 +235,15 @@ INSTANTIATE_TEST_SUITE_P(, WeakMemoryRace, testing::ValuesIn(list_sharded_races(
 TEST(WeakMemory, SearchReachesTheEntriesOfAFirstSnapshot) {
   const WeakRace weak_race{{"state_installed", {}, 16, nullptr, define_one, install_later_state}};
   EXPECT_GT(explore_race(weak_race, std::nullopt).execution_count, 6000U);
+}
+
+// The same for the snapshot after a lap. Without its entries, this race has about 1,000 executions.
+TEST(WeakMemory, SearchReachesTheEntriesOfALappedReadersSnapshot) {
+  const std::vector<WeakRace> races = list_races();
+  const auto weak_race =
+      std::ranges::find(races, "id_index_overwritten", [](const WeakRace& other) { return other.race.name; });
+  ASSERT_NE(weak_race, races.end());
+  EXPECT_GT(explore_race(*weak_race, std::nullopt).execution_count, 1700U);
 }
 
 TEST(WeakMemory, ShardsPartitionTheExecutions) {
