@@ -104,6 +104,7 @@ std::string disturb_feed(World& world, std::uint32_t host_index, std::int64_t en
 std::string step_wall_clock(World& world, Host& host, std::int64_t end_ns) {
   const std::int64_t step_ms = world.random.choose({-3'600'000, 3'600'000});
   host.wall_offset_ms += step_ms;
+  world.has_stepped_wall_clock = true;
   world.schedule(end_ns, [&host, step_ms] { host.wall_offset_ms -= step_ms; });
   return fmt::format("the wall clock is wrong: step_ms={}", step_ms);
 }

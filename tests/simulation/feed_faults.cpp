@@ -100,7 +100,7 @@ std::string jump_sequence(World& world) {
 }
 
 std::string send_empty_messages(World& world) {
-  const auto count = world.random.choose<std::uint64_t>({10, 100, 1000});
+  const auto count = world.random.choose<std::uint64_t>({100, 3000, 32'766, 32'767, 32'768, 70'000});
   world.feed.get_run().generate_empty_messages(count);
   world.send_feed_item(take_item(world));
   return fmt::format("empty_message_count={}", count);

@@ -316,6 +316,7 @@ void FeedHandler::load_snapshot(const FeedItem& item, std::uint64_t next_sequenc
   if (context_.host.publish(FeedSnapshot{run.get_session_start_ns(), next_sequence, updates}) !=
       PublishResult::kAccepted)
     return;
+  ++context_.truth.loaded_snapshot_count;
   context_.truth.ages.record_snapshot(context_.host_index, {run_index, index}, item.arrival_ns);
   progress_[run_index] = {next_sequence, index, std::max<std::uint64_t>(index, 1), next_sequence};
 }

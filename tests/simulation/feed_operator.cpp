@@ -69,8 +69,10 @@ void FeedOperator::reset_feed(World& world, std::uint32_t host_index) {
   host.reset_feed();
   world.truth.allows_feed_gaps = true;
   // With a wrong wall clock and lost segments, it can be numbered below an earlier epoch, and may have to be repeated.
-  if (world.truth.epochs.empty() || host.get_position().feed_generation > world.truth.epochs.rbegin()->first.counter)
+  if (!world.has_stepped_wall_clock || world.truth.epochs.empty() ||
+      host.get_position().feed_generation > world.truth.epochs.rbegin()->first.counter) {
     ++reset_count_;
+  }
   last_reset_ns_ = world.now_ns;
   reset_due_ns_.reset();
   suspend_until(world.now_ns + kResetEffectNs);

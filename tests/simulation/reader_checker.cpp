@@ -281,6 +281,8 @@ void ReaderChecker::follow_generation(const FeedPosition& position) {
   std::set generations{own_generation};
   if (has_new_segment_ && std::ranges::any_of(truth_.feed.find_cursors(position), goes_back))
     generations.merge(unread_generations_);
+  // In the same segment they precede this snapshot, so they permit nothing later.
+  if (!has_new_segment_) unread_generations_.clear();
   for (const std::uint64_t generation : generations) {
     if (!followed_generations_.insert(generation).second || !truth_.generations.contains(generation)) continue;
     newest_fresh_cursor_.reset();

@@ -219,14 +219,18 @@ void run_constant_faults(World& world) {
   start_constant_feed_faults(world, end_ns);
   world.run_for(kConstantFaultHalfNs / 3);
   world.feed_operator.suspend_until(end_ns + kSettlingNs);
-  world.truth.snapshots_suspended_until_ns = end_ns;  // Like a reset, each one starts an epoch.
+  // Each snapshot may start epochs, so only a run without them has a fixed limit.
+  if (world.kinds.contains(kHandlerSnapshots) && world.random.draw_percent(50))
+    world.truth.snapshots_suspended_until_ns = end_ns;
+  const std::size_t earlier_snapshot_count = world.truth.loaded_snapshot_count;
   world.run_for(end_ns - kConstantFaultHalfNs - world.now_ns);
   const std::size_t earlier_epoch_count = world.truth.epoch_hosts.size();
   const FeedCoverage earlier_coverage = world.hosts.back()->get_position().coverage;
   // A fault may act one step before its end, and the last step can overshoot by one and a half.
   world.run_for(end_ns - 3 * World::kMeanStepNs - world.now_ns);
   // A late standby supplies a more complete table in one epoch, which a timely publisher then continues.
-  const std::size_t max_count = world.hosts.back()->get_position().coverage < earlier_coverage ? 2 : 1;
+  const std::size_t max_count = (world.hosts.back()->get_position().coverage < earlier_coverage ? 2 : 1) +
+                                2 * (world.truth.loaded_snapshot_count - earlier_snapshot_count);
   if (const std::size_t count = world.truth.epoch_hosts.size() - earlier_epoch_count; count > max_count) {
     world.truth.report_liveness_violation(
         fmt::format("P5: epochs keep changing under constant faults: epoch_count={}", count));
@@ -279,7 +283,7 @@ bool can_supply_state(const World& world, const FeedLine& line) {
     return other.get_handler() != nullptr && other.get_handler()->has_stated_loss();
   });
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
-                         line.base_delay_ns - world.config.path_delay_ns < world.config.max_age_ns / 3;
+                         line.base_delay_ns - world.config.path_delay_ns <= world.config.max_age_ns / 3;
   return !world.kinds.contains(kUnsequencedFeed) &&
          (is_timely || (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) && !has_stated_loss));
 }

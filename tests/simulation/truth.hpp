@@ -61,6 +61,7 @@ struct Truth {
   std::map<Epoch, std::uint32_t> epoch_hosts;
   std::map<Epoch, EpochRecord> epochs;
   std::int64_t snapshots_suspended_until_ns = 0;  // No handler loads one before then.
+  std::size_t loaded_snapshot_count = 0;
   std::uint64_t earlier_gap_end = 0;  // The feed sequence after a feed gap that preceded the current failover.
   std::vector<Alteration> alterations;
   // A publisher cannot tell which version is true, so its next own table after an alteration may be invalid up to then.

@@ -54,6 +54,7 @@ struct World {
   FeedOperator feed_operator;
   std::vector<StraySender> stray_senders;
   std::optional<std::int64_t> last_clock_step_end_ns;  // Of the source.
+  bool has_stepped_wall_clock = false;
   std::int64_t quiet_market_end_ns = 0;
   std::int64_t feed_silence_start_ns = 0;
   std::int64_t feed_silence_end_ns = 0;
