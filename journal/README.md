@@ -91,6 +91,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Four rules instead of the publishers' inference](feed-rules.md)
 - [The simulation's tests under the four feed rules](feed-rules-tests.md)
 - [The process tests under the four feed rules](feed-rules-process-tests.md)
+- [A review of the changed fault tests and checkers](feed-rules-review.md)
 - [Admitting a feed that misbehaves](feed-admission.md)
 - [Instrument state, feed gaps and symbols](state-and-feed-gaps.md)
 - [Symbols that lost their ids](former-symbols.md)
