@@ -106,7 +106,9 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kRedundantCopies, "redundant_copies", "Earlier sends that each live send repeats against loss", kGauge,
      kPublisher},
     {kFeedConflict, "feed_conflict", "1 while the feed's session has contradicted itself", kGauge, kPublisher},
-    {kFeedExcessDelayNs, "feed_excess_delay_ns", "Age of the feed's last message at its arrival if that was late, or 0",
+    {kFeedExcessDelayNs, "feed_excess_delay_ns",
+     "Age of the feed's last message at its arrival if that was late, or 0. At most one hour, which also stands for a "
+     "clock without a bound",
      kGauge, kPublisher},
     {kStandbyReadiness, "standby_readiness", "Why a takeover would not continue the stream, or 0", kGauge, kPublisher},
     {kFeedClockDisagreements, "feed_clock_disagreements",

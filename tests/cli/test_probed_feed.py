@@ -24,3 +24,16 @@ def test_lead_of_the_senders_clock_hides_no_initial_delay(cluster):
     session.clock_error_ns = LEAD_NS
     wait_until(lambda: measure_excess_delay_ns() == 0, "the feed is timely")
     responder.stop_thread()
+
+
+def test_feed_without_a_clock_bound_reports_a_delay_of_one_hour(cluster):
+    cluster.remove_standby()
+    cluster.start_daemon("publisher", "alpha")
+    wait_until(lambda: cluster.find_process("alpha", "publisher"), "the publisher is running")
+    session = FeedSession(FeedLines(["127.0.0.1"], [cluster.base_port + 10] * 2))
+
+    def measure_excess_delay_ns():
+        session.send_updates(encode_instrument("IBM", 100))
+        return cluster.get_counter("alpha", "publisher", "feed_excess_delay_ns")
+
+    assert wait_until(measure_excess_delay_ns, "the feed is late") == 3600 * 10**9

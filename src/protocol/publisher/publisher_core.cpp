@@ -23,6 +23,7 @@ constexpr std::int64_t kMaintenanceIntervalNs = kMillisecondNs;
 // Within this time of a start, every host has noticed the end of the last run, and its server has reported twice.
 constexpr std::int64_t kPredecessorTimeoutNs = 40 * kMillisecondNs;
 constexpr std::uint32_t kProbeRoundCount = 5;  // Unlike a deadline, a count includes no time in which it did not run.
+constexpr std::int64_t kMaxReportedDelayNs = 3600 * kSecondNs;  // Also that of a feed without a clock bound.
 constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, for the network and a heartbeat interval.
 
 }  // namespace
@@ -229,7 +230,8 @@ void PublisherCore::probe_host(std::uint32_t host_index) noexcept {
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
-  context_.counters[Counter::kFeedExcessDelayNs].set(is_feed_late() ? admission_.get_excess_delay_ns() : 0);
+  context_.counters[Counter::kFeedExcessDelayNs].set(
+      is_feed_late() ? std::min(admission_.get_excess_delay_ns(), kMaxReportedDelayNs) : 0);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   follow_generation(now_ns);
   if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
