@@ -121,6 +121,16 @@ def test_both_handlers_crash_and_restart_from_a_snapshot(run_cluster: Runner) ->
     assert {"kind": "gap", "cause": "FEED_GAP"} in result.records[REMOTE_HOST]
 
 
+def rewind_beside_a_snapshot(cluster: Cluster) -> None:
+    crash_and_restart(cluster, ["alpha"], uses_snapshot=True)
+    cluster.start_handler("beta")
+    cluster.wait_until_fresh()
+
+
+def test_handler_that_rewinds_supplies_the_volumes_that_a_snapshot_lacked(run_cluster: Runner) -> None:
+    assert_no_violation(run_cluster(rewind_beside_a_snapshot))
+
+
 def join_from_a_snapshot(cluster: Cluster, is_trading: bool) -> None:
     cluster.open_market(["alpha"])
     cluster.exchange.is_trading = is_trading
