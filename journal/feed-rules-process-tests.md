@@ -37,8 +37,7 @@
 
 ## Other evidence
 
-One fault is open. `FeedCoverage` ranks a table without a gap above any that began with a snapshot. So a handler that rewinds displaces an active one whose
-snapshot has left nothing invalid, and every reader gets a gap for no gain. The audit found it as `update_lost`.
+One fault is open: [a handler that rewinds displaces a stream that lacks nothing](bugs/rewind-displaces-valid-stream.md).
 
 **Random faults.** A throwaway driver ran the handlers of `test_linked_handlers.py` on one to three hosts, with up to seven overlapping faults: delays of up to 3 s, losses, crashes,
 pauses, partitions, lost segments, resets and handovers. In 29 runs of about a minute and some 1,450 episodes, no value was old, wrong or went back, and every reader recovered.

@@ -179,6 +179,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A standby's restatement undid a later stated loss](restatement-undoes-loss.md)
 - [An instrument that was removed and added again got no snapshot](resubscription.md)
 - [A poll after an exception did not report an expiry](resumed-poll-omits-expiry.md)
+- [A handler that rewinds displaces a stream that lacks nothing](rewind-displaces-valid-stream.md)
 - [A size that `%g` had rounded was accepted](rounded-csv-size.md)
 - [A second failure among three publishers lost updates](second-publisher-failure.md)
 - [A step forward of the sender's clock hid its backlog](sender-clock-step.md)

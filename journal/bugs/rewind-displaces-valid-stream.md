@@ -1,0 +1,21 @@
+# A handler that rewinds displaces a stream that lacks nothing
+
+**Open.** `FeedCoverage` ranks a table without a gap above any other. So a handler that starts by a rewind takes over from an active one whose snapshot or refresh
+has made every field valid. Every reader gets a gap, and misses the updates of that moment. No value is wrong.
+
+The audit with `linked rewind` reports it as `update_lost`, if a feed gap and a snapshot precede a restart that rewinds. Its handler chooses that at random.
+
+## What was tried
+
+The standby compared the two tables, and counted them as equal unless it could supply a value. That passed the test, but not the simulation:
+
+| Variant | Result |
+|---|---|
+| Compare as soon as the segment is usable | The standby's table was still empty, so it never supplied the volumes that a GLIMPSE snapshot lacks |
+| Compare once, after the rewind has reached the stream | After a gap, a later definition has no valid status or volume, and in a table without a gap it has. The standby did not supply them |
+| Compare every 100 ms | In 1 of 2,500 seeds with rewinds and snapshots, the only table without a gap was lost before such a definition |
+
+So two tables with the same valid fields are not equal: they differ in what a later listing gives. A fix must either let a definition after a whole snapshot start valid,
+or let the stream take the better coverage in a continuation, when the tables have the same values.
+
+**Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`.
