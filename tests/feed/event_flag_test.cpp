@@ -1,6 +1,7 @@
 // Where the events of a live feed end.
 
 #include "feed/linked_admission_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -41,6 +42,12 @@ TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
   EXPECT_EQ(get_open_event_sequence(), 3U);
   ASSERT_EQ(admit_message(4, {}), kAccepted);
   EXPECT_EQ(get_open_event_sequence(), 0U);
+}
+
+TEST_F(EventFlag, FirstEventOfAFeedWithFlagsSpansMessages) {
+  ASSERT_EQ(admit_message(1, {make_opening(1)[0]}), kAccepted);
+  ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
+  test_support::expect_failure("first-event-of-a-session", [&] { EXPECT_NE(get_open_event_sequence(), 0U); });
 }
 
 TEST_F(EventFlag, PublisherThatStartsInsideAnEventDoesNotEndIt) {

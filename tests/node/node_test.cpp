@@ -15,6 +15,7 @@
 #include <functional>
 #include <optional>
 #include <sstream>
+#include <random>
 #include <thread>
 #include <vector>
 
@@ -137,11 +138,14 @@ TEST_P(NodeTest, RepairForAnotherHostForcesNoSnapshotBehindALiveBacklog) {
   constexpr std::uint64_t kTradeCount = 2500;  // More than one receive call and the reorder window hold.
   config_.reorder_window_updates = 256;
   ASSERT_NO_FATAL_FAILURE(start_cluster());
-  const Update trade = make_trade(0, 0, {kPriceScale, 1});
-  ASSERT_EQ(publisher_->publish(std::vector(kTradeCount, trade), get_time_ns()), PublishResult::kAccepted);
+  std::mt19937_64 random(1);  // Values that do not pack, so that the trades take many datagrams.
+  const auto draw_value = [&] { return static_cast<std::int64_t>(random() >> 3U); };
+  std::vector<Update> trades(kTradeCount);
+  for (Update& trade : trades) trade = make_trade(0, draw_value(), {draw_value(), 1});
+  ASSERT_EQ(publisher_->publish(trades, get_time_ns()), PublishResult::kAccepted);
   BatchEncoder encoder(config_);
   encoder.begin_data(MessageType::kRepair, publisher_->get_epoch());
-  encoder.add_update({trade, publisher_->get_sequence(), get_time_ns()});
+  encoder.add_update({trades.back(), publisher_->get_sequence(), get_time_ns()});
   publisher_.reset();  // Returns when everything is sent.
   recovery_.reset();
   open_host_transport(config_, config_.hosts[0], Port::kRecovery, *std::make_unique<Counters>())
