@@ -65,6 +65,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [One crash of the feed stopped `furlong up`](feed-crash-stops-up.md)
 - [`furlong feed --exit-at-end` never exited after a stale end](feed-stale-end.md)
 - [A `[feed]` table without `source` published synthetic prices](feed-table-without-source.md)
+- [A session's first event can show in part (open)](first-event-of-a-session.md)
 - [A child of fork crashed in `~Publisher`](forked-child-destructor.md)
 - [A forwarded feed gap applied at its batch's end](forwarded-gap-in-batch.md)
 - [A full arbiter skipped updates that the other line had](full-arbiter.md)

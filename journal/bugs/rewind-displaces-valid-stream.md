@@ -18,4 +18,5 @@ The standby compared the two tables, and counted them as equal unless it could s
 So two tables with the same valid fields are not equal: they differ in what a later listing gives. A fix must either let a definition after a whole snapshot start valid,
 or let the stream take the better coverage in a continuation, when the tables have the same values.
 
-**Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`.
+**Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`. `test_promises_hold` of `tests/audit/test_mistakes.py` reports an expected failure if its
+only violations are such gaps. It cannot tell them from another `epoch_change` gap in a failover, so remove that mark with the fix.
