@@ -101,7 +101,8 @@ a partition has its own feed lines, as an exchange's channel does, so it needs n
 
 ## Size and cost
 
-The code that `src/protocol/publisher` had, the sender included, went from 5,609 to 3,470 lines, now in `sequencer/`, `failover/`, `publisher/` and `delivery/`.
+The code that `src/protocol/publisher` had, the sender included, went from 5,609 to 3,470 lines, now in `sequencer/`, `failover/`, `publisher/` and `delivery/`. Whole events, the rotation and
+the fixes that testing found then brought it to 3,594, against a target of 3,500.
 
 `admission_bench` on an idle machine, 3b4a8c3 against 42b12ce, three alternating runs, in ns an update. The gain is that of the deleted scans for restatements and forwarded gaps.
 

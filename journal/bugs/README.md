@@ -61,7 +61,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A handover request expired unserved](expired-handover-request.md)
 - [No takeover when only the active publisher's multicast failed](failed-multicast.md)
 - [Failovers and restarts at the peak rate can cost a gap (open)](failover-at-peak-rate.md)
-- [An unsequenced failover keeps a status invalid that only the active handler got wrong (open)](failover-keeps-invalid-status.md)
+- [An unsequenced failover keeps a status invalid that only the active handler got wrong](failover-keeps-invalid-status.md)
 - [One crash of the feed stopped `furlong up`](feed-crash-stops-up.md)
 - [`furlong feed --exit-at-end` never exited after a stale end](feed-stale-end.md)
 - [A `[feed]` table without `source` published synthetic prices](feed-table-without-source.md)
@@ -92,12 +92,12 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [`convert` dropped a last stale period without its message](last-stale-period-unreported.md)
 - [A late first value of a CSV was accepted silently](late-first-csv-value.md)
 - [A takeover's backlog gave a busy reader a `late` gap](late-gap-after-takeover.md)
-- [A late report of a loss also invalidates the fields stated since (open)](late-loss-report.md)
+- [A late report of a loss also invalidates the fields stated since](late-loss-report.md)
 - [Leaked subscribers exhausted the writer's descriptors](leaked-subscribers.md)
 - [A blocked or closed log stopped senders and linked handlers](library-log.md)
 - [A takeover with a long backlog dropped the stream's fields](long-backlog-drops-fields.md)
 - [The event history shortened an outage of over 255 s](long-outage-in-history.md)
-- [A late handler's loss misses the fields that a takeover restated (open)](loss-before-gap.md)
+- [A late handler's loss misses the fields that a takeover restated](loss-before-gap.md)
 - [A loss discarded the next session's restatement](loss-discards-next-restatement.md)
 - [A loss or a reset in a quiet market blinded readers](loss-in-quiet-market.md)
 - [A stated loss missed four kinds of restatement](loss-misses-restatement.md)
@@ -118,11 +118,11 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A loss in the next session ended with its handler (partly open)](next-session-loss-in-one-process.md)
 - [A past reset made a new publisher refuse its first messages](old-reset-refuses-opening.md)
 - [A wrong wall clock made an earlier reset look new (partly open)](old-reset-under-wrong-clock.md)
-- [Simulation seeds that fail (open)](open-simulation-seeds.md)
+- [Simulation seeds that fail](open-simulation-seeds.md)
 - [Two misnumbered heartbeats became a jump in an empty session](outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](overrun-snapshot.md)
 - [`record --overwrite` kept parts that it cannot decompress](overwrite-keeps-unreadable-parts.md)
-- [A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later (open)](own-clock-in-table-blocks-takeover.md)
+- [A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later](own-clock-in-table-blocks-takeover.md)
 - [One CSV for each part hid the recorder's downtime](part-csvs-hide-downtime.md)
 - [Part numbers started again at 1](part-numbers-restart.md)
 - [A failed snapshot was visible, and a rename in a snapshot broke later additions](partial-snapshot-visible.md)
@@ -138,7 +138,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A range of overlapping recordings dropped one of them](range-hides-overlap.md)
 - [A later CSV range of other symbols is a gap](range-of-other-symbols.md)
 - [A range of an unsorted input lacked rows](range-of-unsorted-input.md)
-- [A reset does not reach a reader that attached with a clock in the future (open)](reader-attached-in-the-future.md)
+- [A reset does not reach a reader that attached with a clock in the future](reader-attached-in-the-future.md)
 - [A reader ignored the configured `feed.max_delay`](reader-max-delay.md)
 - [A reader that never polled raised no alert](reader-without-poll.md)
 - [`record --overwrite` kept old parts, and unlinked a running recording](record-overwrite.md)
@@ -196,8 +196,8 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [After a partition, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-after-partition.md)
 - [A slow unsequenced standby takes back what follows the stream's last market event](slow-standby-after-refresh.md)
 - [A slow unsequenced standby takes a price back after the active handler restarted](slow-standby-after-restart.md)
-- [A slow unsequenced standby that has seen no market event takes back a refreshed value (open)](slow-standby-before-first-event.md)
-- [A slow unsequenced standby that restarts after its takeover takes prices back (open)](slow-standby-restarts.md)
+- [A slow unsequenced standby that has seen no market event takes back a refreshed value](slow-standby-before-first-event.md)
+- [A slow unsequenced standby that restarts after its takeover takes prices back](slow-standby-restarts.md)
 - [Without source times, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-without-source-times.md)
 - [A host repeated a snapshot that it could not continue](snapshot-before-refused-hole.md)
 - [A snapshot inside a message made an identical standby differ](snapshot-inside-message.md)
@@ -205,7 +205,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A snapshot never completed under a low byte budget](snapshot-under-budget.md)
 - [A publisher that started as the only one could not run beside another](sole-publisher-beside-another.md)
 - [The only publisher of an unsequenced feed restarted without a feed gap](sole-unsequenced-restart.md)
-- [A correction of the source's clock blinds readers (open)](source-clock-correction.md)
+- [A correction of the source's clock blinds readers](source-clock-correction.md)
 - [With source-specific groups, a new publisher or recovery host needed restarts](source-specific-reload.md)
 - [A step of the source's clock hid a lasting delay (partly open)](source-step-during-delay.md)
 - [Sparse heartbeats caused a takeover although every host was fresh](sparse-heartbeat-takeover.md)
@@ -236,7 +236,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [An old feed mark passed for a reused session start](trailing-feed-mark.md)
 - [A CSV that was cut inside its last number was read as valid](truncated-csv.md)
 - [Truncating a segment ended its readers](truncated-segment.md)
-- [A wrong session together with a clock step needs two commands (open)](two-reset-commands.md)
+- [A wrong session together with a clock step needs two commands](two-reset-commands.md)
 - [Datagrams were not authenticated](unauthenticated-datagrams.md)
 - [A standby with other ids continued the stream](unchecked-ids.md)
 - [A snapshot hid a standby's differing update](uncompared-update.md)

@@ -1,4 +1,4 @@
-# A session's first event can show in part
+# A session's first event can show in part (open)
 
 **Symptom.** A feed marks the ends of its events, and its first event with a quote, a trade or a user value spans several calls or datagrams. Each of them is then fresh by itself.
 

@@ -14,8 +14,8 @@
 #include <fstream>
 #include <functional>
 #include <optional>
-#include <sstream>
 #include <random>
+#include <sstream>
 #include <thread>
 #include <vector>
 
