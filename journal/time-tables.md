@@ -181,3 +181,15 @@ The stages come from an earlier, instrumented build of the same commit, which re
 
 - **The typical remote update waits for the sender,** which is always in a send call, two for each batch because of the mirror.
 - **The last updates are last because a core stalled** and the backlog then drained at only 19M updates/s. The median and the last local reader differ little, so most of that is the publisher's core.
+
+### After the new feed rules, segment and wire format
+
+Two sets of ten alternating pairs, each on its own guest, without a violation. Cells are medians in µs, for 27ef8a3 and then the later commit. The stages were not measured again.
+
+| Later commit | Machine's wait for the hypervisor in a run | Local p50 | Worst local p99.9 | Remote p50 | Worst remote p99.9 | Changes to stale |
+|---|---|---|---|---|---|---|
+| 89b3eb8, with feed times in steps of 1 ms | 0.05 to 0.13 s | 11.8; 11.2 | 497; 208 | 50; 47 | 550; 664 | 13; 5,002 |
+| 3d615f0 | 0.4 to 0.6 s | 12.0; 13.1 | 988; 909 | 53; 56 | 1,655; 1,834 | 27; 15.5 |
+
+The tails' ranges overlap in both sets, so neither shows a gain or a loss. The stream takes 11 bytes an update instead of 25.6. In one run of 89b3eb8 the local readers had
+a remote reader's p50, probably after a takeover without a fault.
