@@ -44,7 +44,7 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - The source keeps its side of rule 3. A probed clock never steps. A declared one is never ahead by more than the declared error, but may be far behind, and wall clocks step by an hour.
 - Heartbeats without a time make nothing fresh, so they get one after the faults, and in failovers of a rare unsequenced feed.
 - A late standby may supply a more complete table in the second half of constant faults, which takes two epochs instead of one.
-- Like the operator, handlers load no snapshot in the last 2.5 s of constant faults.
+- In half of the runs with constant faults, handlers load no snapshot in the last 2.5 s. In the others, each one that is accepted permits two more epochs.
 - After a handler has passed a message without its content, P7 requires no earlier field from a standby that had joined late. Their streams differ, so it discards the table that it copied.
 - A handler's snapshot need not reach readers once its publisher has asked for another.
 - A sender that restarts under its old session start has later feed times than before (by 6 ms if its clock is in a standstill). One whose clock also stands still sends what

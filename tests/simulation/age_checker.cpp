@@ -39,7 +39,8 @@ void AgeChecker::record_arrival(std::uint32_t host_index, const FeedItem& item) 
 
 void AgeChecker::record_snapshot(std::uint32_t host_index, const Cursor& cursor, std::int64_t arrival_ns) {
   std::vector<std::int64_t>& times_ns = open_run(publishers_[host_index].arrivals_ns, cursor.run_index);
-  if (cursor.index < times_ns.size()) times_ns[cursor.index] = std::max(times_ns[cursor.index], arrival_ns);
+  times_ns.resize(std::max(times_ns.size(), cursor.index + 1), times_ns.empty() ? kNeverNs : times_ns.back());
+  times_ns[cursor.index] = std::max(times_ns[cursor.index], arrival_ns);
 }
 
 void AgeChecker::record_rewind(std::uint32_t host_index, std::uint32_t run_index) {

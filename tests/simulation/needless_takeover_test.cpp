@@ -1,6 +1,8 @@
 // A standby leaves the stream to the active publisher unless a takeover would help.
 
+#include "simulation/failover_fixture.hpp"
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -30,6 +32,20 @@ TEST_F(NeedlessTakeover, LaterSnapshotOfTheStandbyCausesNone) {
   send_updates_for(500 * kMillisecondNs, make_bid(103));
   EXPECT_EQ(get_fresh_bid(), 103);
   EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);
+}
+
+void use_unicast_and_a_short_timeout(ClusterConfig& config) {
+  config.transport = TransportKind::kUnicast;
+  config.max_age_ns = 20 * kMillisecondNs;
+  config.takeover_timeout_ns = 3 * kMillisecondNs;
+}
+using QuietUnicastMarket = FailoverFixture<use_unicast_and_a_short_timeout, FaultKind::kUdpFeed>;
+
+TEST_F(QuietUnicastMarket, HasNoTakeoverWithoutAFault) {
+  world_.quiet_market_end_ns = kNeverNs;
+  world_.run_for(10 * kSecondNs);
+  ASSERT_EQ(world_.readers.back()->get_gap_count(), 0U);
+  test_support::expect_failure("quiet-unicast-takeovers", [&] { EXPECT_EQ(get_total(Counter::kTakeovers), 1U); });
 }
 
 }  // namespace
