@@ -77,6 +77,7 @@ Seeds are not comparable between rows, since each commit can change the draws. A
 | c4532fd | 15,000 with added kinds | 0 | 5 | Resets under wrong wall clocks, and the model |
 | 9b5bbdc | 15,000 from 300,000 | 0 | 7 | Five were the takeovers after a stated loss |
 | 5f55185, b6f5550 | 35,000 from 3,000,000 | 0 | 3 | All of the model: a refused call under a reused session start, snapshots during constant faults, a discarded copy |
+| b47ffa1 | 70,000 from 4,000,000 | 0 | 4 | Open: [a quiet unicast market](bugs/quiet-unicast-takeovers.md), and [three that are not traced](bugs/liveness-seeds.md) |
 
 The sections below describe the simulation before those rules.
 
