@@ -98,8 +98,8 @@ TEST(SegmentHeader, HasTheDocumentedOffsets) {
   EXPECT_EQ(offsetof(SegmentHeader, checkpoint_number), 512);
   EXPECT_EQ(offsetof(SegmentHeader, symbol_change_position), 640);
   EXPECT_EQ(offsetof(SegmentHeader, regions), 768);
-  EXPECT_EQ(offsetof(SegmentHeader, checkpoints[0]), 1280);
-  EXPECT_EQ(offsetof(SegmentHeader, checkpoints[1]), 2304);
+  EXPECT_EQ(offsetof(SegmentHeader, checkpoints), 1280);
+  EXPECT_EQ(offsetof(SegmentHeader, checkpoints) + sizeof(SegmentHeader::checkpoints) / 2, 2304);
   EXPECT_EQ(offsetof(SegmentHeader, epoch_description), 3328);
   EXPECT_EQ(offsetof(SegmentHeader, change_log), 3584);
 }
