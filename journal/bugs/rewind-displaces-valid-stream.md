@@ -19,4 +19,4 @@ So two tables with the same valid fields are not equal: they differ in what a la
 or let the stream take the better coverage in a continuation, when the tables have the same values.
 
 **Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`. `test_promises_hold` of `tests/audit/test_mistakes.py` reports an expected failure if its
-only violations are such gaps. It cannot tell them from another `epoch_change` gap in a failover, so remove that mark with the fix.
+only violations are `epoch_change` gaps after the end of a fault, when the handler restarts. Remove that mark with the fix.

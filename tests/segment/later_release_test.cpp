@@ -92,16 +92,20 @@ INSTANTIATE_TEST_SUITE_P(, LaterRelease,
 
 // Programs of this release have these offsets compiled in.
 TEST(SegmentHeader, HasTheDocumentedOffsets) {
-  EXPECT_EQ(offsetof(SegmentHeader, geometry_checksum), 240);
-  EXPECT_EQ(offsetof(SegmentHeader, generation), 256);
-  EXPECT_EQ(offsetof(SegmentHeader, cursor), 384);
-  EXPECT_EQ(offsetof(SegmentHeader, checkpoint_number), 512);
-  EXPECT_EQ(offsetof(SegmentHeader, symbol_change_position), 640);
-  EXPECT_EQ(offsetof(SegmentHeader, regions), 768);
-  EXPECT_EQ(offsetof(SegmentHeader, checkpoints), 1280);
-  EXPECT_EQ(offsetof(SegmentHeader, checkpoints) + sizeof(SegmentHeader::checkpoints) / 2, 2304);
-  EXPECT_EQ(offsetof(SegmentHeader, epoch_description), 3328);
-  EXPECT_EQ(offsetof(SegmentHeader, change_log), 3584);
+  const SegmentHeader header{};
+  const auto get_offset = [&](const auto& field) {
+    return reinterpret_cast<std::uintptr_t>(&field) - reinterpret_cast<std::uintptr_t>(&header);
+  };
+  EXPECT_EQ(get_offset(header.geometry_checksum), 240);
+  EXPECT_EQ(get_offset(header.generation), 256);
+  EXPECT_EQ(get_offset(header.cursor), 384);
+  EXPECT_EQ(get_offset(header.checkpoint_number), 512);
+  EXPECT_EQ(get_offset(header.symbol_change_position), 640);
+  EXPECT_EQ(get_offset(header.regions), 768);
+  EXPECT_EQ(get_offset(header.checkpoints[0]), 1280);
+  EXPECT_EQ(get_offset(header.checkpoints[1]), 2304);
+  EXPECT_EQ(get_offset(header.epoch_description), 3328);
+  EXPECT_EQ(get_offset(header.change_log), 3584);
 }
 
 struct EarlierState {
