@@ -204,7 +204,7 @@ TEST_P(PackedFrameTest, GeneratedFeedTakesUnderNineBytes) {
   const Records records = make_records(block.updates.size(), [&] { return block.updates[index++]; });
   EXPECT_LT(expect_round_trip(std::span(records).first(120'000)), 20);            // The opening.
   EXPECT_LT(expect_round_trip(std::span(records).subspan(120'000, 40'000)), 11);  // The layout adapts.
-  for (std::size_t begin = 160'000; begin < records.size(); begin += 20'000)
+  for (std::size_t begin = 160'000; begin + 20'000 <= records.size(); begin += 20'000)
     EXPECT_LT(expect_round_trip(std::span(records).subspan(begin, 20'000)), 9) << "begin=" << begin;
 }
 
