@@ -38,10 +38,10 @@ class ChildProcesses {
     for (const pid_t process_id : process_ids_) waitpid(process_id, nullptr, 0);
   }
 
-  void start(const std::function<void()>& body) {
+  pid_t start(const std::function<void()>& body) {
     const pid_t process_id = fork();
     check_system_call(process_id >= 0, "fork");
-    if (process_id != 0) return process_ids_.push_back(process_id);
+    if (process_id != 0) return process_ids_.emplace_back(process_id);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     try {
       body();

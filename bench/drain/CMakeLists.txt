@@ -1,0 +1,6 @@
+if(NOT CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
+  return()
+endif()
+add_executable(drain_bench drain_bench.cpp)
+target_link_libraries(drain_bench PRIVATE furlong_bench_common furlong::node furlong_feed)
+add_dependencies(drain_bench furlong_cli)
