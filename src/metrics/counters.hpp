@@ -142,6 +142,8 @@ class SharedValue {
  public:
   void set(std::uint64_t value) noexcept { value_.store(value, std::memory_order_relaxed); }
   void add(std::uint64_t amount = 1) noexcept { set(get() + amount); }
+  // For a value that several threads increment.
+  void add_concurrently(std::uint64_t amount = 1) noexcept { value_.fetch_add(amount, std::memory_order_relaxed); }
   void raise_to(std::uint64_t value) noexcept {
     if (value > get()) set(value);
   }

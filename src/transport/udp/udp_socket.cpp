@@ -70,11 +70,11 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
       options_.path->record_delivery(error == 0 || error == EAGAIN ? 1 : 0, error == 0);
     }
     if (error == EAGAIN) {
-      statistics_->sends_blocked.add();
+      statistics_->sends_blocked.add_concurrently();
       break;
     }
     if (error != 0) {
-      statistics_->send_errors.add();
+      statistics_->send_errors.add_concurrently();
       statistics_->last_send_errno.set(static_cast<std::uint64_t>(error));
     }
     consumed_size += error != 0 ? size : sent_size;
@@ -97,7 +97,7 @@ SendResult UdpSocket::send_once(const Endpoint& destination, const DatagramBatch
   if (result.error == 0 || result.error == EAGAIN || result.error == ENOBUFS) return result;
   result = send_separately(descriptor, address, batch);
   if (result.error == 0) {
-    statistics_->segmentation_failures.add();
+    statistics_->segmentation_failures.add_concurrently();
     unsegmented_send_count_ = kSegmentationRetrySendCount;
   }
   return result;

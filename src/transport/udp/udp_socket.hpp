@@ -19,7 +19,7 @@
 
 namespace furlong {
 
-// Written by the thread that uses the socket, and readable by any thread.
+// Readable by any thread.
 struct SocketStatistics {
   SharedValue send_errors;            // Send calls whose datagrams were lost.
   SharedValue last_send_errno;        // Of the newest of those.
@@ -49,7 +49,7 @@ class UdpSocket final : public DatagramSink {
   [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
 
   [[nodiscard]] InterfaceBinding& get_binding() noexcept { return binding_; }
-  // Counts in `other`'s statistics from now on. One thread must use both sockets.
+  // Counts in `other`'s statistics from now on. Only one of the two sockets may receive.
   void share_statistics(const UdpSocket& other) noexcept { statistics_ = other.statistics_; }
   void set_close_on_fork() { descriptor_.set_close_on_fork(); }
 

@@ -21,7 +21,8 @@ class UdpTransport final : public Transport {
   };
 
   // `sockets` is indexed by Channel. Only the one of Channel::kControl must not be null. What is sent to a GroupRoute's
-  // group leaves by that route's socket, and everything else by the one of Channel::kControl.
+  // group leaves by that route's socket, and everything else by the one of Channel::kControl. A second thread may
+  // make the sends to such a group.
   explicit UdpTransport(std::vector<std::unique_ptr<UdpSocket>> sockets, std::vector<GroupRoute> routes = {});
   UdpTransport(const UdpTransport&) = delete;
   UdpTransport& operator=(const UdpTransport&) = delete;
