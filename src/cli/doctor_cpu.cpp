@@ -68,7 +68,7 @@ Finding check_cpu_isolation(const HostConfig& host) {
   const std::string online_list = read_first_line("/sys/devices/system/cpu/online");
   const std::string isolated_list = read_first_line("/sys/devices/system/cpu/isolated");
   std::vector<int> shared_cpus;
-  for (const int cpu : {host.writer_cpu, host.sender_cpu, host.recovery_cpu}) {
+  for (const int cpu : {host.writer_cpu, host.sender_cpu, host.mirror_cpu, host.recovery_cpu}) {
     if (cpu < 0) continue;
     if (!contains_cpu(online_list, cpu)) {
       return {kError, fmt::format("cpu={} is not online: online_cpus={}", cpu, online_list),

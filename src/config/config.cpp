@@ -10,6 +10,7 @@
 #include "config/config_authentication.hpp"
 #include "config/config_feed.hpp"
 #include "config/config_hosts.hpp"
+#include "config/config_streams.hpp"
 #include "config/config_table.hpp"
 #include "config/config_values.hpp"
 #include "transport/udp/address.hpp"
@@ -130,60 +131,119 @@ std::string list_host_names(const ClusterConfig& cluster, bool is_publisher_requ
   return fmt::format("{}", fmt::join(names, ", "));
 }
 
-}  // namespace
+void read_top_level(ConfigTable& table, ClusterConfig& cluster) {
+  table.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
+  table.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
+  table.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
+  table.read_string("segment_group", cluster.segment_group);
+}
 
-Config parse_config(std::string_view text, const std::string& path) {
-  const toml::table document = parse_toml(text, path);
-  ConfigTable root(document, path, "");
-  Config config{.path = path};
+// Reads [recovery], [failover] and [feed], and returns the authentication of the last.
+AuthenticationConfig read_stream_tables(ConfigTable& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
-  std::error_code path_error;
-  cluster.path = std::filesystem::absolute(path, path_error);
-  root.read_name("stream", cluster.stream);
-  root.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
-  root.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
-  root.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
-  root.read_string("segment_group", cluster.segment_group);
-  ConfigTable network_table = root.get_table("network");
-  const AuthenticationConfig authentication = read_authentication(network_table);
-  read_network(network_table, cluster);
   if (cluster.get_max_datagram_size() <
       kFixedSize<ChunkHeader> + kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue)) {
-    root.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
+    table.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
   }
-  read_recovery(root.get_table("recovery"), cluster);
-  read_failover(root.get_table("failover"), cluster);
-  ConfigTable feed_table = root.get_table("feed");
+  read_recovery(table.get_table("recovery"), cluster);
+  read_failover(table.get_table("failover"), cluster);
+  ConfigTable feed_table = table.get_table("feed");
   read_feed_clock(feed_table, cluster);
   const std::size_t shared_key_count = feed_table.count_read_keys();  // A linked handler's file has only these.
-  const AuthenticationConfig feed_authentication = read_authentication(feed_table);
-  config.has_feed_table =
-      root.has_key("feed") && (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count);
+  AuthenticationConfig authentication = read_authentication(feed_table);
+  config.has_feed_table = table.has_key("feed") &&
+                          (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count) &&
+                          !is_linked_feed(feed_table);
   if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
   config.feed.user_kind_count = cluster.user_kind_count;
-  config.metrics = read_metrics(root.get_table("metrics"), cluster);
-  std::vector<ConfigTable> host_tables = root.get_tables("hosts");
-  root.reject_unknown_keys();
-  root.require_key("stream", R"(name the stream, as in stream = "equities")");
-  if (host_tables.size() > ClusterConfig::kMaxHostCount) {
-    root.reject_value(
-        "hosts", fmt::format("expected at most {} hosts, found {}", ClusterConfig::kMaxHostCount, host_tables.size()));
+  return authentication;
+}
+
+// `key` of `table` selects the publishers.
+void validate_publishers(const ConfigTable& table, std::string_view key, const Config& config) {
+  if (config.cluster.count_publishers() == 0) {
+    table.reject_value(key, config.number == 0 ? R"(at least one [[hosts]] table needs roles = ["publisher"])"
+                                               : R"(name one or more hosts, or give a host roles = ["publisher"])");
   }
-  read_hosts(host_tables, cluster);
-  if (std::ranges::none_of(cluster.hosts, &HostConfig::is_publisher)) {
-    root.reject_value("hosts", R"(at least one [[hosts]] table needs roles = ["publisher"])");
+  if (config.has_feed_table && config.feed.source != FeedSourceKind::kUdp && has_standby_host(config.cluster)) {
+    table.reject_value(key,
+                       R"(a file or the generator can have only one publisher, because two would play it at different )"
+                       R"(times; for a standby, set feed.source = "udp" and send it with `furlong feed`)");
   }
-  if (config.has_feed_table && config.feed.source != FeedSourceKind::kUdp && has_standby_host(cluster)) {
-    root.reject_value("hosts",
-                      R"(a file or the generator can have only one publisher, because two would play it at different )"
-                      R"(times; for a standby, set feed.source = "udp" and send it with `furlong feed`)");
-  }
-  validate_mirror(network_table, config.cluster);
+}
+
+// `table` is one of [[streams]], and has inherited the top level.
+Config read_stream(ConfigTable& table, const Config& shared, std::span<const FileHost> hosts,
+                   const AuthenticationConfig& authentication) {
+  Config config = shared;
+  read_stream_identity(table, config);
+  read_top_level(table, config.cluster);
+  const AuthenticationConfig feed_authentication = read_stream_tables(table, config);
+  read_stream_hosts(table, hosts, config);
+  table.reject_unknown_own_keys();
+  validate_publishers(table, "publishers", config);
   set_key_stores(authentication, feed_authentication, config);
   return config;
 }
 
-Config load_config(const std::string& path) {
+}  // namespace
+
+ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
+  const toml::table document = parse_toml(text, path);
+  ConfigTable root(document, path, "");
+  ClusterFile file{.shared = {.path = path}};
+  ClusterConfig& cluster = file.shared.cluster;
+  std::error_code path_error;
+  cluster.path = std::filesystem::absolute(path, path_error);
+  root.read_name("stream", cluster.stream);
+  read_top_level(root, cluster);
+  std::vector<ConfigTable> stream_tables = root.get_tables("streams");
+  ConfigTable network_table = root.get_table("network");
+  const AuthenticationConfig authentication = read_authentication(network_table);
+  read_network(network_table, cluster);
+  AuthenticationConfig feed_authentication;
+  if (stream_tables.empty()) feed_authentication = read_stream_tables(root, file.shared);
+  for (const char* const key : {"recovery", "failover", "feed"}) root.accept_key(key);
+  file.shared.metrics = read_metrics(root.get_table("metrics"), cluster);
+  std::vector<ConfigTable> host_tables = root.get_tables("hosts");
+  root.reject_unknown_keys();
+  if (stream_tables.empty()) {
+    root.require_key("stream", R"(name the stream, as in stream = "equities", or add [[streams]] tables)");
+  } else if (root.has_key("stream")) {
+    root.reject_value("stream", "a file has either this key or [[streams]] tables");
+  }
+  if (host_tables.size() > ClusterConfig::kMaxHostCount) {
+    root.reject_value(
+        "hosts", fmt::format("expected at most {} hosts, found {}", ClusterConfig::kMaxHostCount, host_tables.size()));
+  }
+  const std::vector<FileHost> hosts = read_hosts(host_tables, cluster, !stream_tables.empty());
+  for (const FileHost& host : hosts) file.threads.push_back(host.threads);
+  if (stream_tables.empty()) validate_publishers(root, "hosts", file.shared);
+  validate_mirror(network_table, cluster);
+  if (stream_tables.empty()) {
+    set_key_stores(authentication, feed_authentication, file.shared);
+    file.streams = {file.shared};
+    return file;
+  }
+  if (stream_tables.size() > kMaxStreamNumber)
+    root.reject_value("streams", fmt::format("expected at most {} streams", kMaxStreamNumber));
+  for (ConfigTable& table : stream_tables) {
+    table.inherit_keys(root);
+    file.streams.push_back(read_stream(table, file.shared, hosts, authentication));
+  }
+  validate_streams(stream_tables, host_tables, hosts, file);
+  return file;
+}
+
+Config parse_config(std::string_view text, const std::string& path) {
+  return find_stream(parse_cluster_file(text, path), "");
+}
+
+Config load_config(const std::string& path, const std::string& stream) {
+  return find_stream(load_cluster_file(path), stream);
+}
+
+ClusterFile load_cluster_file(const std::string& path) {
   const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "rbe"), &std::fclose);
   const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxConfigBytes + 1);  // NOLINT(*-avoid-c-arrays)
   const std::size_t size = file ? std::fread(buffer.get(), 1, kMaxConfigBytes + 1, file.get()) : 0;
@@ -191,13 +251,38 @@ Config load_config(const std::string& path) {
     throw ConfigError(
         fmt::format("{}: cannot read the configuration file: {}", path, std::generic_category().message(errno)));
   }
-  return parse_config({buffer.get(), size}, path);
+  return parse_cluster_file({buffer.get(), size}, path);
+}
+
+const Config& find_stream(const ClusterFile& file, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const Config& config : file.streams) {
+    if (config.cluster.stream == name || (name.empty() && file.streams.size() == 1)) return config;
+    names.emplace_back(config.cluster.stream);
+  }
+  throw ConfigError(fmt::format("{}: {}; expected one of {}", file.shared.path,
+                                name.empty() ? "the file has several streams, and no stream is selected"
+                                             : fmt::format(R"(the file has no stream "{}")", escape_text(name)),
+                                fmt::join(names, ", ")));
+}
+
+std::vector<const Config*> list_host_streams(const ClusterFile& file, const std::string& host_name, Role role) {
+  std::vector<const Config*> streams;
+  for (const Config& config : file.streams) {
+    const auto host = std::ranges::find(config.cluster.hosts, host_name, &HostConfig::name);
+    if (host == config.cluster.hosts.end()) continue;
+    const Role writer_role = host->is_publisher ? Role::kPublisher : Role::kReceiver;
+    if (role == Role::kReader || role == writer_role || (role == Role::kRecovery && host->is_recovery))
+      streams.push_back(&config);
+  }
+  return streams;
 }
 
 const HostConfig& find_host(const ClusterConfig& cluster, const std::string& name) {
   const auto host = std::ranges::find(cluster.hosts, name, &HostConfig::name);
   if (host != cluster.hosts.end()) return *host;
-  throw ConfigError(fmt::format(R"(stream "{}" has no host "{}"; expected one of {})", cluster.stream,
+  throw ConfigError(fmt::format(R"({} has no host "{}"; expected one of {})",
+                                cluster.stream.empty() ? cluster.path : fmt::format(R"(stream "{}")", cluster.stream),
                                 escape_text(name), list_host_names(cluster, false)));
 }
 

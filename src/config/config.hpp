@@ -5,8 +5,10 @@
 #include <stdexcept>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "feed/feed_config.hpp"
+#include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
 
 namespace furlong {
@@ -26,22 +28,51 @@ struct MetricsConfig {
   std::uint16_t base_port = 0;  // TCP port of a host's writer; its recovery server has the next. 0 disables metrics.
 };
 
-// The contents of a cluster's TOML file. docs/configuration.md is the reference.
+// The settings of one stream. Its hosts are those that take it.
 struct Config {
   std::string path;
+  std::uint32_t number = 0;  // 0 in a file of one stream.
   ClusterConfig cluster;
   bool has_feed_table = false;  // Without one, each publisher is a linked feed handler.
   FeedConfig feed;
   MetricsConfig metrics;
 };
 
+// The CPU of each thread of a host's receiver and recovery server. -1: not pinned.
+struct HostThreads {
+  std::vector<int> writer_cpus;
+  std::vector<int> recovery_cpus;
+};
+
+// The contents of a cluster's TOML file. docs/configuration.md is the reference.
+struct ClusterFile {
+  Config shared;                     // Every host, and the [network] and [metrics] tables.
+  std::vector<HostThreads> threads;  // By the index of the host in `shared`.
+  std::vector<Config> streams;       // At least one.
+
+  [[nodiscard]] bool has_stream_tables() const noexcept { return streams.front().number != 0; }
+};
+
 // These throw ConfigError.
-[[nodiscard]] Config load_config(const std::string& path);
+[[nodiscard]] ClusterFile load_cluster_file(const std::string& path);
 // Relative paths in `text` are resolved against the directory of `path`.
+[[nodiscard]] ClusterFile parse_cluster_file(std::string_view text, const std::string& path);
+// An empty name selects the file's only stream.
+[[nodiscard]] const Config& find_stream(const ClusterFile& file, const std::string& name);
+[[nodiscard]] Config load_config(const std::string& path, const std::string& stream = "");
 [[nodiscard]] Config parse_config(std::string_view text, const std::string& path);
 [[nodiscard]] const HostConfig& find_host(const ClusterConfig& cluster, const std::string& name);
 // An empty name selects the cluster's only publisher host.
 [[nodiscard]] const HostConfig& find_publisher_host(const ClusterConfig& cluster, const std::string& name);
+
+// The streams that a host's daemon with `role` serves. With Role::kReader, all that the host takes.
+[[nodiscard]] std::vector<const Config*> list_host_streams(const ClusterFile& file, const std::string& host_name,
+                                                           Role role);
+
+// The thread that serves the stream, in a daemon that has thread_count.
+[[nodiscard]] inline std::size_t get_thread_index(const Config& config, std::size_t thread_count) noexcept {
+  return (config.number + thread_count - 1) % thread_count;
+}
 
 [[nodiscard]] bool has_standby_host(const ClusterConfig& cluster);
 

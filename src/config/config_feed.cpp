@@ -63,6 +63,13 @@ void read_lines(ConfigTable& table, FeedConfig& feed) {
 
 }  // namespace
 
+bool is_linked_feed(ConfigTable table) {
+  std::string source;
+  table.read_string("source", source);
+  if (source == "linked") table.reject_unknown_own_keys();
+  return source == "linked";
+}
+
 FeedConfig read_feed(ConfigTable table, std::uint32_t max_instruments) {
   using enum FeedSourceKind;
   FeedConfig feed;

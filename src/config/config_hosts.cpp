@@ -5,14 +5,16 @@
 #include <filesystem>
 #include <map>
 
-#include "config/config.hpp"
-
 namespace furlong {
 namespace {
 
 constexpr std::uint64_t kRecoveryRingSlots = 1U << 21U;
+constexpr IntegerRange kCpuRange{0, CPU_SETSIZE - 1};
+constexpr std::int64_t kMaxThreadCount = 64;
+constexpr std::string_view kCpuRule = R"(with idle = "spin", each thread of a host needs its own CPU)";
 
-void read_roles(ConfigTable& table, TransportKind transport, HostConfig& host) {
+void read_roles(ConfigTable& table, TransportKind transport, FileHost& file_host) {
+  HostConfig& host = file_host.config;
   std::vector<std::string> roles;
   table.read_strings("roles", roles);
   for (const std::string& role : roles) {
@@ -20,7 +22,7 @@ void read_roles(ConfigTable& table, TransportKind transport, HostConfig& host) {
       host.is_publisher = true;
       host.is_recovery = true;
     } else if (role == "recovery") {
-      host.is_recovery = true;
+      host.is_recovery = file_host.has_recovery_role = true;
     } else if (role != "relay") {
       table.reject_value("roles", R"(expected any of "publisher", "recovery", "relay"; a plain receiver has no role)");
     }
@@ -35,42 +37,74 @@ void read_roles(ConfigTable& table, TransportKind transport, HostConfig& host) {
   }
 }
 
-void read_cpus(ConfigTable& table, TransportKind transport, HostConfig& host) {
-  constexpr IntegerRange kCpuRange{0, CPU_SETSIZE - 1};
-  table.read_integer("writer_cpu", host.writer_cpu, kCpuRange);
-  table.read_integer("sender_cpu", host.sender_cpu, kCpuRange);
+void read_cpus(ConfigTable& table, const ClusterConfig& cluster, HostConfig& host) {
+  read_publisher_threads(table, cluster, host);
   table.read_integer("recovery_cpu", host.recovery_cpu, kCpuRange);
-  if (host.sender_cpu >= 0 && !host.is_publisher && transport != TransportKind::kUnicast) {
+  if (host.sender_cpu >= 0 && !host.is_publisher && cluster.transport != TransportKind::kUnicast) {
     table.reject_value("sender_cpu", R"(requires the role "publisher", or network.transport = "unicast")");
   }
   if (host.recovery_cpu >= 0 && !host.is_recovery) {
     table.reject_value("recovery_cpu", R"(requires the role "publisher" or "recovery")");
   }
-  if (host.idle_strategy != IdleStrategy::kSpin) return;
-  constexpr std::string_view kRule = R"(with idle = "spin", each thread of a host needs its own CPU)";
-  if (host.sender_cpu >= 0 && host.sender_cpu == host.writer_cpu) table.reject_value("sender_cpu", kRule);
-  if (host.recovery_cpu >= 0 && (host.recovery_cpu == host.writer_cpu || host.recovery_cpu == host.sender_cpu)) {
-    table.reject_value("recovery_cpu", kRule);
+  if (host.idle_strategy == IdleStrategy::kSpin && host.recovery_cpu >= 0 &&
+      (host.recovery_cpu == host.writer_cpu || host.recovery_cpu == host.sender_cpu ||
+       host.recovery_cpu == host.mirror_cpu)) {
+    table.reject_value("recovery_cpu", kCpuRule);
   }
 }
 
-HostConfig read_host(ConfigTable& table, const ClusterConfig& cluster) {
-  HostConfig host;
+void read_idle_strategy(ConfigTable& table, HostConfig& host) {
+  table.read_choice("idle", host.idle_strategy, {{"spin", IdleStrategy::kSpin}, {"sleep", IdleStrategy::kSleep}});
+}
+
+// Reads NAME_cpu and NAME_threads.
+std::vector<int> read_thread_cpus(ConfigTable& table, const std::string& name) {
+  std::vector<int> cpus;
+  table.read_integers(name + "_cpu", cpus, kCpuRange, kMaxThreadCount);
+  std::size_t thread_count = std::max<std::size_t>(cpus.size(), 1);
+  table.read_integer(name + "_threads", thread_count, {1, kMaxThreadCount});
+  if (!cpus.empty() && thread_count != cpus.size())
+    table.reject_value(name + "_threads", fmt::format("{}_cpu needs one CPU for each thread", name));
+  cpus.resize(thread_count, -1);
+  return cpus;
+}
+
+// In a file with [[streams]], a host's CPUs are those of the daemons that serve all streams.
+void read_shared_threads(ConfigTable& table, TransportKind transport, FileHost& host) {
+  read_idle_strategy(table, host.config);
+  host.threads = {read_thread_cpus(table, "writer"), read_thread_cpus(table, "recovery")};
+  table.read_integer("sender_cpu", host.config.sender_cpu, kCpuRange);
+  if (host.config.sender_cpu >= 0 && transport != TransportKind::kUnicast) {
+    table.reject_value("sender_cpu", R"(requires network.transport = "unicast"; set a publisher's CPUs in )"
+                                     "[streams.hosts.NAME]");
+  }
+}
+
+FileHost read_host(ConfigTable& table, const ClusterConfig& cluster, bool has_stream_tables) {
+  FileHost file_host;
+  HostConfig& host = file_host.config;
   table.read_name("name", host.name);
   host.address = kLoopbackAddress + static_cast<std::uint32_t>(cluster.hosts.size());
   table.read_address("address", host.address, AddressKind::kUnicast);
   table.read_address("mirror_address", host.mirror_address, AddressKind::kUnicast);
   if (host.mirror_address != 0 && cluster.mirror_group == 0)
     table.reject_value("mirror_address", "requires network.mirror_group");
-  read_roles(table, cluster.transport, host);
+  read_roles(table, cluster.transport, file_host);
   table.read_path("directory", host.directory);
   if (host.is_recovery) host.ring_slots = kRecoveryRingSlots;
-  table.read_power_of_two("ring_slots", host.ring_slots, {1 << 12, 1 << 28});
-  table.read_choice("idle", host.idle_strategy, {{"spin", IdleStrategy::kSpin}, {"sleep", IdleStrategy::kSleep}});
-  read_cpus(table, cluster.transport, host);
+  read_ring_slots(table, host);
+  file_host.has_ring_slots = table.has_key("ring_slots");
+  if (has_stream_tables) {
+    read_shared_threads(table, cluster.transport, file_host);
+    table.read_strings("streams", file_host.streams.emplace());
+    if (!table.has_key("streams")) file_host.streams.reset();
+  } else {
+    read_cpus(table, cluster, host);
+    file_host.threads = {{host.writer_cpu}, {host.recovery_cpu}};
+  }
   table.reject_unknown_keys();
   table.require_key("name", "each host needs a name");
-  return host;
+  return file_host;
 }
 
 // Rejects `key` if an earlier host has the same value.
@@ -83,12 +117,31 @@ void require_unique(const ConfigTable& table, std::string_view key, const Value&
 
 }  // namespace
 
-void read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster) {
+void read_ring_slots(ConfigTable& table, HostConfig& host) {
+  table.read_power_of_two("ring_slots", host.ring_slots, {1 << 12, 1 << 28});
+}
+
+void read_publisher_threads(ConfigTable& table, const ClusterConfig& cluster, HostConfig& host) {
+  read_idle_strategy(table, host);
+  table.read_integer("writer_cpu", host.writer_cpu, kCpuRange);
+  table.read_integer("sender_cpu", host.sender_cpu, kCpuRange);
+  table.read_integer("mirror_cpu", host.mirror_cpu, kCpuRange);
+  if (host.mirror_cpu >= 0 && (!host.is_publisher || cluster.mirror_group == 0))
+    table.reject_value("mirror_cpu", R"(requires the role "publisher" and network.mirror_group)");
+  if (host.idle_strategy != IdleStrategy::kSpin) return;
+  if (host.sender_cpu >= 0 && host.sender_cpu == host.writer_cpu) table.reject_value("sender_cpu", kCpuRule);
+  if (host.mirror_cpu >= 0 && (host.mirror_cpu == host.writer_cpu || host.mirror_cpu == host.sender_cpu))
+    table.reject_value("mirror_cpu", kCpuRule);
+}
+
+std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster, bool has_stream_tables) {
+  std::vector<FileHost> hosts;
   std::map<std::string, std::string> names;
   std::map<std::uint32_t, std::string> addresses;
   std::map<std::filesystem::path, std::string> directories;
   for (ConfigTable& table : tables) {
-    const HostConfig& host = cluster.hosts.emplace_back(read_host(table, cluster));
+    hosts.push_back(read_host(table, cluster, has_stream_tables));
+    const HostConfig& host = cluster.hosts.emplace_back(hosts.back().config);
     require_unique(table, "name", host.name, host, names, "names must be unique");
     require_unique(table, "address", host.address, host, addresses, "addresses must be unique");
     if (host.mirror_address != 0) {
@@ -105,6 +158,7 @@ void read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster) {
                      directories, "hosts that share a machine need different directories");
     }
   }
+  return hosts;
 }
 
 }  // namespace furlong

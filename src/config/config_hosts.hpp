@@ -1,13 +1,28 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
+#include "config/config.hpp"
 #include "config/config_table.hpp"
-#include "protocol/cluster_config.hpp"
 
 namespace furlong {
 
-// Fills cluster.hosts from the [[hosts]] tables, and checks them against each other and against cluster.transport.
-void read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster);
+// One [[hosts]] table.
+struct FileHost {
+  HostConfig config;
+  HostThreads threads;
+  bool has_recovery_role = false;  // Unlike config.is_recovery, the role "publisher" does not imply it.
+  bool has_ring_slots = false;
+  std::optional<std::vector<std::string>> streams;  // Those that it takes. Empty: all.
+};
+
+// Also sets cluster.hosts. Read [network] first.
+[[nodiscard]] std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster,
+                                               bool has_stream_tables);
+
+// These read keys that a stream can override.
+void read_ring_slots(ConfigTable& table, HostConfig& host);
+void read_publisher_threads(ConfigTable& table, const ClusterConfig& cluster, HostConfig& host);
 
 }  // namespace furlong

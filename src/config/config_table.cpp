@@ -58,18 +58,36 @@ bool is_plain_text(std::string_view text) {
 }  // namespace
 
 ConfigTable::ConfigTable(const toml::table& table, std::string path, std::string key_prefix)
-    : table_(&table), path_(std::move(path)), key_prefix_(std::move(key_prefix)) {}
+    : layers_{{&table, std::move(key_prefix)}}, path_(std::move(path)) {}
+
+void ConfigTable::inherit_keys(const ConfigTable& defaults) {
+  layers_.insert(layers_.end(), defaults.layers_.begin(), defaults.layers_.end());
+}
+
+const ConfigTable::Layer& ConfigTable::find_layer(std::string_view key) const {
+  const auto layer = std::ranges::find_if(layers_, [&](const Layer& other) { return other.table->contains(key); });
+  return layer != layers_.end() ? *layer : layers_.front();
+}
 
 const toml::node* ConfigTable::find_node(std::string_view key) {
   if (std::ranges::find(known_keys_, key) == known_keys_.end()) known_keys_.emplace_back(key);
-  return table_->get(key);
+  return find_layer(key).table->get(key);
 }
 
 ConfigTable ConfigTable::get_table(std::string_view key) {
   static const toml::table empty_table;
-  const toml::node* node = find_node(key);
-  if (node != nullptr && !node->is_table()) reject_value(key, fmt::format("expected a table [{}{}]", key_prefix_, key));
-  return {node != nullptr ? *node->as_table() : empty_table, path_, fmt::format("{}{}.", key_prefix_, key)};
+  accept_key(key);
+  ConfigTable result(empty_table, path_, "");
+  result.layers_.clear();
+  for (const auto& [table, key_prefix] : layers_) {
+    const toml::node* node = table->get(key);
+    if (node != nullptr && !node->is_table()) {
+      ConfigTable(*table, path_, key_prefix).reject_value(key, fmt::format("expected a table [{}{}]", key_prefix, key));
+    }
+    result.layers_.push_back(
+        {node != nullptr ? node->as_table() : &empty_table, fmt::format("{}{}.", key_prefix, key)});
+  }
+  return result;
 }
 
 std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) {
@@ -78,7 +96,8 @@ std::vector<ConfigTable> ConfigTable::get_tables(std::string_view key) {
   if (node == nullptr) return tables;
   if (!node->is_array_of_tables()) reject_value(key, fmt::format("expected one or more tables [[{}]]", key));
   for (const toml::node& element : *node->as_array()) {
-    tables.emplace_back(*element.as_table(), path_, fmt::format("{}{}[{}].", key_prefix_, key, tables.size()));
+    tables.emplace_back(*element.as_table(), path_,
+                        fmt::format("{}{}[{}].", find_layer(key).key_prefix, key, tables.size()));
   }
   return tables;
 }
@@ -98,6 +117,21 @@ std::optional<std::int64_t> ConfigTable::find_integer(std::string_view key, Inte
 
 void ConfigTable::read_power_of_two(std::string_view key, std::uint64_t& value, IntegerRange range) {
   if (const auto integer = find_integer(key, range, true)) value = static_cast<std::uint64_t>(*integer);
+}
+
+void ConfigTable::read_integers(std::string_view key, std::vector<int>& values, IntegerRange range,
+                                std::size_t max_count) {
+  const toml::node* node = find_node(key);
+  if (node == nullptr) return;
+  values.clear();
+  if (!node->is_array()) return read_integer(key, values.emplace_back(), range);
+  const std::string rule = fmt::format("expected 1 to {} integers from {} to {}", max_count, range.min, range.max);
+  for (const toml::node& element : *node->as_array()) {
+    const auto value = element.value_exact<std::int64_t>();
+    if (!value || *value < range.min || *value > range.max) reject_value(key, rule);
+    values.push_back(static_cast<int>(*value));
+  }
+  if (values.empty() || values.size() > max_count) reject_value(key, rule);
 }
 
 void ConfigTable::read_number(std::string_view key, double& value, ValueRange<double> range) {
@@ -201,6 +235,14 @@ void ConfigTable::read_endpoint(std::string_view key, Endpoint& value) {
   value = {*address, port};
 }
 
+std::size_t ConfigTable::get_key_count() const {
+  std::size_t key_count = 0;
+  for (const Layer& layer : layers_) {
+    for (const auto& [key, node] : *layer.table) key_count += &find_layer(key.str()) == &layer ? 1 : 0;
+  }
+  return key_count;
+}
+
 std::size_t ConfigTable::count_read_keys() const {
   return std::ranges::count_if(known_keys_, [this](const std::string& key) { return has_key(key); });
 }
@@ -210,21 +252,29 @@ void ConfigTable::require_key(std::string_view key, std::string_view rule) const
 }
 
 void ConfigTable::reject_unknown_keys() const {
-  for (const auto& [key, node] : *table_) {
+  for (const Layer& layer : layers_) reject_unknown_keys(layer);
+}
+
+void ConfigTable::reject_unknown_own_keys() const { reject_unknown_keys(layers_.front()); }
+
+void ConfigTable::reject_unknown_keys(const Layer& layer) const {
+  for (const auto& [key, node] : *layer.table) {
     if (std::ranges::find(known_keys_, key.str()) != known_keys_.end()) continue;
     reject_value(key.str(), fmt::format("unknown key; expected one of {}", fmt::join(known_keys_, ", ")));
   }
 }
 
 std::string ConfigTable::get_location(std::string_view key) const {
-  const toml::node* node = table_->get(key);
-  const toml::source_index line = (node != nullptr ? node->source() : table_->source()).begin.line;
+  const toml::table& table = *find_layer(key).table;
+  const toml::node* node = table.get(key);
+  const toml::source_index line = (node != nullptr ? node->source() : table.source()).begin.line;
   return fmt::format("{}:{}", path_, std::max<toml::source_index>(line, 1));
 }
 
 void ConfigTable::reject_value(std::string_view key, std::string_view rule) const {
-  const toml::node* node = table_->get(key);
-  throw ConfigError(fmt::format("{}: {}{} {}: {}", get_location(key), key_prefix_, escape_text(key),
+  const auto& [table, key_prefix] = find_layer(key);
+  const toml::node* node = table->get(key);
+  throw ConfigError(fmt::format("{}: {}{} {}: {}", get_location(key), key_prefix, escape_text(key),
                                 node != nullptr ? "= " + format_value(*node) : "is not set", rule));
 }
 

@@ -31,6 +31,9 @@ class ConfigTable {
   // key_prefix is the table's name and a dot, or empty for the root. `table` must outlive this object.
   ConfigTable(const toml::table& table, std::string path, std::string key_prefix);
 
+  // Makes each key that this table lacks read as that of `defaults`, also in the tables that get_table returns.
+  void inherit_keys(const ConfigTable& defaults);
+
   // An absent table reads as an empty one.
   [[nodiscard]] ConfigTable get_table(std::string_view key);
   [[nodiscard]] std::vector<ConfigTable> get_tables(std::string_view key);
@@ -43,6 +46,8 @@ class ConfigTable {
   void read_boolean(std::string_view key, bool& value);
   void read_number(std::string_view key, double& value, ValueRange<double> range);
   void read_duration(std::string_view key, std::int64_t& value_ns, IntegerRange range_ns);
+  // One integer, or an array of 1 to max_count.
+  void read_integers(std::string_view key, std::vector<int>& values, IntegerRange range, std::size_t max_count);
   // Not empty, and without control characters.
   void read_string(std::string_view key, std::string& value);
   void read_strings(std::string_view key, std::vector<std::string>& values);
@@ -71,26 +76,39 @@ class ConfigTable {
     reject_value(key, fmt::format("expected one of \"{}\"", fmt::join(names, "\", \"")));
   }
 
-  [[nodiscard]] bool has_key(std::string_view key) const { return table_->contains(key); }
-  [[nodiscard]] std::size_t get_key_count() const { return table_->size(); }
+  // Keeps reject_unknown_keys from rejecting a key that is read in another way.
+  void accept_key(std::string_view key) { static_cast<void>(find_node(key)); }
+  [[nodiscard]] bool has_key(std::string_view key) const { return find_layer(key).table->contains(key); }
+  [[nodiscard]] std::size_t get_key_count() const;
   // The keys that are present, and that a read_ or get_ function has asked for.
   [[nodiscard]] std::size_t count_read_keys() const;
   void require_key(std::string_view key, std::string_view rule) const;
   // Throws for the first key that no read_ or get_ function has asked for.
   void reject_unknown_keys() const;
+  // The same, but not for inherited keys.
+  void reject_unknown_own_keys() const;
+  // The same table without its inherited keys, and with none asked for.
+  [[nodiscard]] ConfigTable get_own_keys() const { return {*layers_.front().table, path_, layers_.front().key_prefix}; }
   // "PATH:LINE" of the key, or of the table if the key is absent.
   [[nodiscard]] std::string get_location(std::string_view key) const;
   // Throws "PATH:LINE: KEY = VALUE: RULE".
   [[noreturn]] void reject_value(std::string_view key, std::string_view rule) const;
 
  private:
+  struct Layer {
+    const toml::table* table;
+    std::string key_prefix;
+  };
+
+  // The first one that has `key`, or else the table's own.
+  [[nodiscard]] const Layer& find_layer(std::string_view key) const;
+  void reject_unknown_keys(const Layer& layer) const;
   [[nodiscard]] const toml::node* find_node(std::string_view key);
   [[nodiscard]] std::optional<std::int64_t> find_integer(std::string_view key, IntegerRange range,
                                                          bool requires_power_of_two);
 
-  const toml::table* table_;
+  std::vector<Layer> layers_;  // The table itself, and then those that it inherits from.
   std::string path_;
-  std::string key_prefix_;
   std::vector<std::string> known_keys_;
 };
 

@@ -47,6 +47,10 @@ std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const Clu
     throw ConfigError(
         fmt::format(R"(stream changed from "{}" to "{}", which needs a restart)", running.stream, reloaded.stream));
   }
+  if (reloaded.publisher_base_port != running.publisher_base_port) {
+    throw ConfigError(
+        fmt::format(R"(the number or the ports of stream "{}" changed, which needs a restart)", running.stream));
+  }
   const std::string old_roles = describe_fixed_hosts(running, reloaded);
   const std::string new_roles = describe_fixed_hosts(reloaded, running);
   if (old_roles != new_roles) {

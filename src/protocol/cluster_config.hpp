@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "furlong/clock.hpp"
@@ -48,7 +49,8 @@ struct HostConfig {
   int writer_cpu = -1;  // -1: not pinned.
   int sender_cpu = -1;
   int recovery_cpu = -1;
-  bool is_removed = false;           // By a reload. The entry stays, so that no index changes.
+  int mirror_cpu = -1;      // A second sending thread, for the mirror group. -1: the sender thread serves both groups.
+  bool is_removed = false;  // By a reload. The entry stays, so that no index changes.
   std::uint32_t mirror_address = 0;  // Selects the interface of the mirror group. 0: that of `address`.
 };
 
@@ -77,7 +79,11 @@ struct ClusterConfig {
   // A second live path hides a dead switch and independent loss. It is off (0) because it doubles the traffic.
   std::uint32_t mirror_group = 0;
   std::uint16_t base_port = 14'600;
-  std::uint32_t mtu = 1500;  // 576 to 9000.
+  // In a file with [[streams]], a host's receiver and recovery server have the ports from base_port for all streams.
+  // A publisher is a process of one stream, and has those from this port instead. 0 in a file of one stream.
+  std::uint16_t publisher_base_port = 0;
+  std::vector<std::uint32_t> publisher_addresses;  // Of `hosts`, with the mirror addresses. Set by set_hosts.
+  std::uint32_t mtu = 1500;                        // 576 to 9000.
   int multicast_ttl = 1;
   int socket_buffer_bytes = 16 << 20;
   std::int64_t idle_sleep_ns = 100 * kMicrosecondNs;  // For IdleStrategy::kSleep.
@@ -101,7 +107,20 @@ struct ClusterConfig {
   std::shared_ptr<KeyStore> feed_keys;  // Of the live feed.
 
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
-    return {address, static_cast<std::uint16_t>(base_port + static_cast<std::uint16_t>(port))};
+    const bool is_publisher_port =
+        shares_ports() && port != Port::kRecovery && std::ranges::count(publisher_addresses, address) != 0;
+    return {address, static_cast<std::uint16_t>((is_publisher_port ? publisher_base_port : base_port) +
+                                                static_cast<std::uint16_t>(port))};
+  }
+  // Whether the receivers and recovery servers also serve other streams.
+  [[nodiscard]] bool shares_ports() const noexcept { return publisher_base_port != 0; }
+  void set_hosts(std::vector<HostConfig> new_hosts) {
+    hosts = std::move(new_hosts);
+    publisher_addresses.clear();
+    for (const HostConfig& host : hosts) {
+      if (host.is_publisher) publisher_addresses.push_back(host.address);
+      if (host.is_publisher && host.mirror_address != 0) publisher_addresses.push_back(host.mirror_address);
+    }
   }
   // One for each live path of the multicast transport.
   [[nodiscard]] std::vector<std::uint32_t> get_live_groups() const {

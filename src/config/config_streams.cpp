@@ -1,0 +1,192 @@
+#include "config/config_streams.hpp"
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "config/config_values.hpp"
+#include "core/stream_name.hpp"
+#include "transport/udp/address.hpp"
+
+namespace furlong {
+namespace {
+
+// They depend on the stream's number alone, so that adding or removing another stream changes none.
+constexpr std::uint32_t kGroupCountPerStream = 4;
+constexpr std::uint32_t kPortCountPerStream = 5;
+// An eighth of those of a file's only stream: 100 ms at 1.3M updates/s.
+constexpr std::uint64_t kRingSlots = 1U << 17U;
+constexpr std::uint64_t kRecoveryRingSlots = 1U << 18U;
+
+template <typename Cluster>
+auto list_groups(Cluster& cluster) {
+  return std::array{std::pair("live_group", &cluster.live_group), std::pair("repair_group", &cluster.repair_group),
+                    std::pair("mirror_group", &cluster.mirror_group)};
+}
+
+void read_groups(ConfigTable& stream_table, Config& config) {
+  ConfigTable table = stream_table.get_table("network").get_own_keys();
+  if (table.has_key("mirror_group") && config.cluster.mirror_group == 0)
+    table.reject_value("mirror_group", "requires network.mirror_group");
+  for (const auto& [key, group] : list_groups(config.cluster)) {
+    if (*group == 0) continue;
+    *group += kGroupCountPerStream * config.number;
+    table.read_address(key, *group, AddressKind::kMulticast);
+    if (is_multicast_address(*group)) continue;
+    stream_table.reject_value("number", fmt::format("gives {}={}, which is no multicast address; lower network.{}", key,
+                                                    format_address(*group), key));
+  }
+  table.reject_unknown_keys();
+}
+
+bool contains_name(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+std::vector<std::string> read_publisher_names(ConfigTable& table, std::span<const FileHost> hosts,
+                                              const std::string& stream) {
+  std::vector<std::string> names;
+  std::vector<std::string> host_names;
+  for (const FileHost& host : hosts) {
+    host_names.push_back(host.config.name);
+    if (host.config.is_publisher && (!host.streams || contains_name(*host.streams, stream)))
+      names.push_back(host.config.name);
+  }
+  table.read_strings("publishers", names);
+  for (const std::string& name : names) {
+    if (!contains_name(host_names, name))
+      table.reject_value("publishers", fmt::format(R"(no [[hosts]] table has the name "{}")", escape_text(name)));
+    if (std::ranges::count(names, name) > 1) table.reject_value("publishers", "a host is listed twice");
+  }
+  return names;
+}
+
+// Remembers which stream uses a resource.
+class StreamResources {
+ public:
+  // `description` identifies the resource, also in the error.
+  void claim_resource(const ConfigTable& table, std::string_view key, const Config& config,
+                      const std::string& description, std::string_view remedy) {
+    const auto [entry, is_new] = streams_.emplace(description, config.cluster.stream);
+    if (is_new) return;
+    table.reject_value(key, fmt::format(R"(stream "{}" has {}, which stream "{}" already uses; {})",
+                                        config.cluster.stream, description, entry->second, remedy));
+  }
+
+ private:
+  std::map<std::string, std::string> streams_;
+};
+
+void claim_feed_lines(const ConfigTable& table, const Config& config, StreamResources& resources) {
+  constexpr std::string_view kRemedy = "give each stream its own lines in [streams.feed]";
+  for (const auto& [key, line] : {std::pair("line_a", config.feed.line_a), std::pair("line_b", config.feed.line_b)}) {
+    if (line.port == 0) continue;
+    if (line.address != 0) resources.claim_resource(table, key, config, "the line " + format_endpoint(line), kRemedy);
+    for (const HostConfig& host : config.cluster.hosts) {
+      if (line.address != 0 || !host.is_publisher) continue;
+      resources.claim_resource(table, key, config, "the line " + format_endpoint({host.address, line.port}), kRemedy);
+    }
+  }
+}
+
+void validate_host(const ConfigTable& table, const FileHost& host, const ClusterFile& file) {
+  const std::string& name = host.config.name;
+  for (const std::string& stream : host.streams.value_or(std::vector<std::string>{})) {
+    if (std::ranges::none_of(file.streams, [&](const Config& config) { return config.cluster.stream == stream; }))
+      table.reject_value("streams", fmt::format(R"(no [[streams]] table has the name "{}")", escape_text(stream)));
+  }
+  const std::vector<const Config*> published_streams = list_host_streams(file, name, Role::kPublisher);
+  if (table.has_key("writer_cpu") && !published_streams.empty() &&
+      list_host_streams(file, name, Role::kReceiver).empty()) {
+    table.reject_value("writer_cpu",
+                       "pins a receiver, which this host does not run; set a publisher's CPUs in [streams.hosts.NAME]");
+  }
+  std::vector<int> spinning_cpus;
+  if (host.config.idle_strategy == IdleStrategy::kSpin) {
+    spinning_cpus = host.threads.writer_cpus;
+    spinning_cpus.insert(spinning_cpus.end(), host.threads.recovery_cpus.begin(), host.threads.recovery_cpus.end());
+    spinning_cpus.push_back(host.config.sender_cpu);
+  }
+  for (const Config* config : published_streams) {
+    const HostConfig& publisher = find_host(config->cluster, name);
+    if (publisher.idle_strategy == IdleStrategy::kSpin)
+      spinning_cpus.insert(spinning_cpus.end(), {publisher.writer_cpu, publisher.sender_cpu, publisher.mirror_cpu});
+  }
+  for (const int cpu : spinning_cpus) {
+    if (cpu < 0 || std::ranges::count(spinning_cpus, cpu) == 1) continue;
+    table.reject_value(
+        "name",
+        fmt::format(R"(two threads have cpu={}; with idle = "spin", each thread of a host needs its own CPU)", cpu));
+  }
+}
+
+}  // namespace
+
+void read_stream_identity(ConfigTable& table, Config& config) {
+  ClusterConfig& cluster = config.cluster;
+  table.read_name("name", cluster.stream);
+  table.require_key("name", "each stream needs a name");
+  table.read_integer("number", config.number, {1, kMaxStreamNumber});
+  table.require_key("number", "each stream needs its own number, which selects its groups and its publishers' ports");
+  const std::uint32_t port_offset = kPortCountPerStream * config.number;
+  if (std::max(cluster.base_port, config.metrics.base_port) + port_offset + kPortCountPerStream > UINT16_MAX + 1)
+    table.reject_value("number", "gives ports above 65535; lower network.base_port and metrics.base_port");
+  cluster.publisher_base_port = static_cast<std::uint16_t>(cluster.base_port + port_offset);
+  read_groups(table, config);
+}
+
+void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Config& config) {
+  const std::vector<std::string> publisher_names = read_publisher_names(table, hosts, config.cluster.stream);
+  ConfigTable own_keys = table.get_own_keys();
+  ConfigTable overrides = own_keys.get_table("hosts");
+  table.accept_key("hosts");
+  std::vector<HostConfig> stream_hosts;
+  for (const FileHost& file_host : hosts) {
+    HostConfig host = file_host.config;
+    host.is_publisher = contains_name(publisher_names, host.name);
+    if (!host.is_publisher && file_host.streams && !contains_name(*file_host.streams, config.cluster.stream)) continue;
+    host.is_recovery = host.is_publisher || file_host.has_recovery_role;
+    if (!file_host.has_ring_slots) host.ring_slots = host.is_recovery ? kRecoveryRingSlots : kRingSlots;
+    read_ring_slots(table, host);
+    const auto& [writer_cpus, recovery_cpus] = file_host.threads;
+    host.writer_cpu = writer_cpus[get_thread_index(config, writer_cpus.size())];
+    host.recovery_cpu = host.is_recovery ? recovery_cpus[get_thread_index(config, recovery_cpus.size())] : -1;
+    ConfigTable host_table = overrides.get_table(host.name);
+    read_ring_slots(host_table, host);
+    if (host.is_publisher) {
+      host.writer_cpu = host.sender_cpu = -1;
+      read_publisher_threads(host_table, config.cluster, host);
+    }
+    host_table.reject_unknown_keys();
+    stream_hosts.push_back(std::move(host));
+  }
+  overrides.reject_unknown_keys();
+  // The order of the publishers is their priority in an election.
+  std::ranges::stable_sort(stream_hosts, {}, [&](const HostConfig& host) {
+    return std::ranges::find(publisher_names, host.name) - publisher_names.begin();
+  });
+  config.cluster.set_hosts(std::move(stream_hosts));
+}
+
+void validate_streams(std::span<ConfigTable> stream_tables, std::span<ConfigTable> host_tables,
+                      std::span<const FileHost> hosts, const ClusterFile& file) {
+  StreamResources resources;
+  for (std::size_t index = 0; index < file.streams.size(); ++index) {
+    const Config& config = file.streams[index];
+    ConfigTable& table = stream_tables[index];
+    resources.claim_resource(table, "name", config,
+                             fmt::format("stream_id={:#x}", get_stream_id(config.cluster.stream)),
+                             "names must be unique");
+    resources.claim_resource(table, "number", config, fmt::format("number={}", config.number),
+                             "numbers must be unique");
+    for (const auto& [key, group] : list_groups(config.cluster)) {
+      if (*group == 0 || config.cluster.transport != TransportKind::kMulticast) continue;
+      resources.claim_resource(table.get_table("network"), key, config, "the group " + format_address(*group),
+                               "select another in [streams.network]");
+    }
+    claim_feed_lines(table.get_table("feed"), config, resources);
+  }
+  for (std::size_t index = 0; index < hosts.size(); ++index) validate_host(host_tables[index], hosts[index], file);
+}
+
+}  // namespace furlong

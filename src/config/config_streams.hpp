@@ -1,0 +1,22 @@
+#pragma once
+
+#include <span>
+
+#include "config/config_hosts.hpp"
+
+// What is particular to the [[streams]] tables of a cluster file.
+namespace furlong {
+
+inline constexpr std::uint32_t kMaxStreamNumber = 255;
+
+// Reads the name and the number, and sets the groups and ports that follow from the number. `config` has the file's.
+void read_stream_identity(ConfigTable& table, Config& config);
+
+// Sets config.cluster.hosts to those of `hosts` that take the stream, with their roles and settings in it.
+void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Config& config);
+
+// Rejects what two streams must not have in common, and hosts' settings that fit no stream.
+void validate_streams(std::span<ConfigTable> stream_tables, std::span<ConfigTable> host_tables,
+                      std::span<const FileHost> hosts, const ClusterFile& file);
+
+}  // namespace furlong
