@@ -2,6 +2,7 @@
 
 #include "furlong/feed_message.hpp"
 
+#include "protocol/peer_server.hpp"
 #include "segment/former_symbol.hpp"
 
 namespace furlong {
@@ -133,7 +134,7 @@ bool MessageDecoder::is_replayed(const WireHeader& header, std::span<const std::
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
   const auto is_from = [&](Port port) { return source == config_.get_endpoint(source.address, port); };
   const bool is_live_source = host.is_publisher && (is_from(Port::kSender) || is_from(Port::kMirror));
-  const bool is_server = host.is_recovery && is_from(Port::kRecovery);
+  const bool is_server = has_server(config_, host) && is_from(Port::kRecovery);
   switch (type) {
     case MessageType::kLive:
       return is_live_source;

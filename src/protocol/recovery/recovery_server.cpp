@@ -8,6 +8,8 @@ namespace {
 
 // How long requests wait for budget or for this host's own repair before the next look.
 constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
+// An idle peer server only looks for a new segment.
+constexpr std::int64_t kPeerPollIntervalNs = 100 * kMillisecondNs;
 
 // A publisher host's server serves every other host, and the other servers serve the plain hosts.
 bool has_spinning_client(const HostContext& context) noexcept {
@@ -39,8 +41,10 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
       decoder_(context.config, context.host_index, context.counters),
       output_(context, segment_),
       repairs_(context.config, context.get_host().ring_slots, output_),
-      snapshots_(context, output_),
-      should_spin_(context.get_host().idle_strategy == IdleStrategy::kSpin && has_spinning_client(context)) {}
+      should_spin_(is_dedicated() && context.get_host().idle_strategy == IdleStrategy::kSpin &&
+                   has_spinning_client(context)) {
+  if (is_dedicated()) snapshots_.emplace(context, output_);
+}
 
 void RecoveryServer::refresh_head() noexcept {
   segment_.head = segment_.view ? segment_.view->read_head() : std::nullopt;
@@ -51,7 +55,7 @@ void RecoveryServer::refresh_head() noexcept {
   if (segment_.head->epoch == served_epoch_) return;
   served_epoch_ = segment_.head->epoch;
   repairs_.clear();
-  snapshots_.clear();
+  if (snapshots_) snapshots_->clear();
 }
 
 void RecoveryServer::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
@@ -83,14 +87,15 @@ void RecoveryServer::on_request(const Message& message, std::int64_t now_ns) noe
     output_.send_status(message.host_index, {StatusReason::kPending});  // It names this server's epoch.
   } else if (message.type == MessageType::kRepairRequest) {
     repairs_.on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
-  } else {
-    snapshots_.on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
+  } else if (snapshots_) {
+    snapshots_->on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
   }
 }
 
 bool RecoveryServer::poll(std::int64_t now_ns) {
   if (now_ns >= next_announcement_ns_) {
-    next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
+    next_announcement_ns_ =
+        now_ns + (is_dedicated() ? get_announcement_interval_ns(context_.config) : kPeerPollIntervalNs);
     if (provider_.release_removed_segment()) segment_.view.reset();
     if (const std::optional<SegmentView> view = provider_.find_new_segment()) {
       segment_.view = view;
@@ -98,8 +103,10 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
       validate_segment(*view, context_.config);
     }
     refresh_head();
-    if (segment_.view && segment_.head) repairs_.get_history().copy_oldest_updates(*segment_.view, *segment_.head);
-    announce_to_publishers(context_, segment_.head, segment_.highest, false);
+    if (is_dedicated()) {
+      if (segment_.view && segment_.head) repairs_.get_history().copy_oldest_updates(*segment_.view, *segment_.head);
+      announce_to_publishers(context_, segment_.head, segment_.highest, false);
+    }
   }
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
   // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.
@@ -107,8 +114,8 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
     refresh_head();
   bool has_sent = has_repair_requests && segment_.view && segment_.head &&
                   repairs_.send_repair(*segment_.view, *segment_.head, now_ns);
-  const bool has_snapshot_requests = snapshots_.expire_requests(now_ns);
-  has_sent = (has_snapshot_requests && segment_.view && snapshots_.send_chunks(*segment_.view, now_ns)) || has_sent;
+  const bool has_snapshot_requests = snapshots_ && snapshots_->expire_requests(now_ns);
+  has_sent = (has_snapshot_requests && segment_.view && snapshots_->send_chunks(*segment_.view, now_ns)) || has_sent;
   next_poll_ns_ =
       has_repair_requests || has_snapshot_requests ? now_ns + kPendingPollIntervalNs : next_announcement_ns_;
   return has_sent;

@@ -11,7 +11,8 @@ namespace furlong {
 void validate_segment(const SegmentView& view, const ClusterConfig& config);
 
 // Serves repairs from its host's ring, snapshots from its table, and clock probes. It also tells the publishers how
-// far the stream has advanced here, and the highest epoch that any host follows.
+// far the stream has advanced here, and the highest epoch that any host follows. A peer server only answers
+// repair requests.
 //
 // Its transport is the Port::kRecovery socket. Its input is that socket and, with multicast, the repair group, from
 // which it learns what other servers have already sent. Drain both before each poll.
@@ -28,6 +29,7 @@ class RecoveryServer {
   [[nodiscard]] bool should_spin() const noexcept { return should_spin_; }
 
  private:
+  [[nodiscard]] bool is_dedicated() const noexcept { return context_.get_host().is_recovery; }
   void refresh_head() noexcept;
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_request(const Message& message, std::int64_t now_ns) noexcept;
@@ -39,7 +41,7 @@ class RecoveryServer {
   Epoch served_epoch_;
   RecoveryOutput output_;
   RepairService repairs_;
-  SnapshotService snapshots_;
+  std::optional<SnapshotService> snapshots_;
   bool should_spin_;
 
   std::int64_t next_announcement_ns_ = kNoTimeNs;
