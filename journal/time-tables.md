@@ -131,6 +131,16 @@ The probe ran between runs 1 and 2. Under its light load the median host had 3.2
 
 The next step is the feed's path into the publishers: a second line or a repair, and failovers that two equally late publishers do not start.
 
+### Why the feed is late
+
+The question: where between the feed's sender and the publishers is the feed delayed and lost, and does that depend on the number of hosts? One machine has no such links.
+The smallest cluster that answers it has the feed, two publishers and eight hosts, and grows to 60 hosts only if those show no fault.
+
+### Which code and batching suit real machines
+
+The question: with one publisher, so that no takeover interferes, how far is the rotation from raw sockets on 60 machines, and which number of shards, batch interval and reorder timeout is best there?
+A model and namespaces ranked the codes differently, and a forwarder's cost grows with the number of hosts, so this needs all 60.
+
 ### `unicast-design-load` on one machine
 
 Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.

@@ -207,7 +207,7 @@ TEST_F(ShardTest, DropsCorruptInconsistentAndUnconfiguredFragments) {
   }
 }
 
-TEST_F(ShardTest, ForwardsAPublishersFragmentOnceAndUnchangedToEveryOtherKindOfHost) {
+TEST_F(ShardTest, ForwardsAPublishersFragmentOnceAndUnchangedToEveryHostButThatPublisher) {
   config.hosts[3].is_removed = true;
   config.hosts[4].is_forwarding_allowed = false;
   const SentDatagram first = make_fragment_for_forwarder();
@@ -222,7 +222,7 @@ TEST_F(ShardTest, ForwardsAPublishersFragmentOnceAndUnchangedToEveryOtherKindOfH
       EXPECT_EQ(copy.bytes, fragment.bytes);
       addresses.push_back(copy.destination.address);
     }
-    EXPECT_THAT(addresses, ElementsAre(6, 7, 8, 9, 10, 11, 12, 13, 14, 3, 5));
+    EXPECT_THAT(addresses, ElementsAre(6, 7, 8, 9, 10, 11, 12, 13, 14, 2, 3, 5));
   }
   for (int count = 0; count < 100; ++count) forward_fragment(make_fragment_for_forwarder());
   sent.clear();

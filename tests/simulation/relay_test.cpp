@@ -56,7 +56,7 @@ class RotationFixture : public ClusterFixture {
   }
 };
 
-TEST_F(RotationFixture, NoHostSendsMoreThanTwiceTheStreamBesidesTheStandbysCopy) {
+TEST_F(RotationFixture, NoHostSendsMoreThanTwiceTheStream) {
   std::array<std::uint64_t, kHostCount> sizes{};
   const auto get_sent_size = [&](std::uint32_t index) {
     return get_count(index, Counter::kLiveBytesSent) + get_count(index, Counter::kRelayBytesSent);
@@ -67,7 +67,8 @@ TEST_F(RotationFixture, NoHostSendsMoreThanTwiceTheStreamBesidesTheStandbysCopy)
   EXPECT_EQ(find_forwarding_hosts().size(), kMemberCount);
   const auto stream_size = static_cast<double>(get_count(kPrimary, Counter::kLiveBytesEncoded) - encoded_size);
   for (std::uint32_t index = 0; index < kHostCount; ++index) {
-    const double max_ratio = index == kPrimary ? 3.2 : index == kStandby ? 0 : 2.2;
+    // A forwarder has one destination more than there are other members: the standby.
+    const double max_ratio = index == kPrimary ? 2.2 : index == kStandby ? 0 : 2.2 * kMemberCount / (kMemberCount - 1);
     EXPECT_LE(static_cast<double>(get_sent_size(index) - sizes[index]), max_ratio * stream_size) << index;
   }
   EXPECT_EQ(get_total(Counter::kUpdatesMissed), 0);

@@ -52,7 +52,7 @@ void Sender::select_destinations() noexcept {
   }
   for (const HostConfig& host : config.hosts) {
     if (&host != &context_.get_host() && !host.is_removed)
-      destinations_.push_back({config.get_endpoint(host.address, Port::kLive), host.is_publisher});
+      destinations_.push_back({config.get_endpoint(host.address, Port::kLive)});
   }
 }
 
@@ -249,21 +249,15 @@ void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_ti
   }
 }
 
-// A standby gets a copy of its own. Its takeover then depends on no third host, and its link, which also carries the
-// feed, takes no parity.
 void Sender::send_through_rotation(std::int64_t now_ns) noexcept {
-  for (Destination& destination : destinations_) {
-    if (destination.is_publisher)
-      context_.counters[Counter::kLiveBytesSent].add(context_.transport.send(destination.endpoint, batch_));
-    destination.sent_size = 0;
-  }
+  for (Destination& destination : destinations_) destination.sent_size = 0;
   shard_sender_.send_batch(std::exchange(batch_, {}), now_ns);
 }
 
 // Each destination has its own send buffer, so one that is full loses what another has taken.
 void Sender::send_batch() noexcept {
   std::size_t complete_count = 0;
-  for (auto& [endpoint, is_publisher, sent_size] : destinations_) {
+  for (auto& [endpoint, sent_size] : destinations_) {
     if (sent_size < batch_.bytes.size()) {
       const std::size_t size =
           context_.transport.send(endpoint, {batch_.bytes.subspan(sent_size), batch_.datagram_size});

@@ -38,7 +38,6 @@ class Sender {
  private:
   struct Destination {
     Endpoint endpoint;
-    bool is_publisher = false;
     std::size_t sent_size = 0;  // Of batch_.
   };
 

@@ -32,15 +32,17 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       assembler_(writer),
       transition_(context, writer, servers_),
       epoch_(writer.get_state().epoch) {
-  if (context.config.transport == TransportKind::kUnicast && !context.get_host().is_publisher) shards_.emplace(context);
+  if (context.config.transport == TransportKind::kUnicast) shards_.emplace(context);
 }
 
 void Receiver::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
-  const auto on_batch = [&](const DatagramBatch& datagrams, const Endpoint& origin) {
-    on_datagrams(datagrams, origin, now_ns, [](const Message&) {});
-  };
-  if (!shards_ || !shards_->is_forwarder(source)) return on_batch(batch, source);
-  shards_->on_fragments(batch, source, now_ns, on_batch);
+  on_datagrams(batch, source, now_ns, [](const Message&) {});
+}
+
+void Receiver::on_fragments(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
+  shards_->on_fragments(batch, source, now_ns, [&](const DatagramBatch& datagrams, const Endpoint& origin) {
+    on_datagrams(datagrams, origin, now_ns);
+  });
   // One fragment fences the lower epochs out, so their publishers must learn of it even if no batch is ever complete.
   follow(shards_->get_epoch());
 }

@@ -34,10 +34,11 @@ class Receiver {
   ~Receiver() = default;
 
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
-  // For a publisher's host, which gets no fragments. Also passes each valid message to `on_message`, after handling it.
+  // Also passes each valid message to `on_message`, after handling it, except for the live data inside fragments.
   template <typename OnMessage>
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
                     OnMessage&& on_message) noexcept {
+    if (shards_ && shards_->is_forwarder(source)) return on_fragments(batch, source, now_ns);
     servers_.update_hosts(context_);
     decoder_.visit_messages(
         batch, source,
@@ -100,6 +101,7 @@ class Receiver {
   }
   // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
+  void on_fragments(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   void handle_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_live(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;

@@ -13,7 +13,9 @@ void Forwarder::on_datagrams(const DatagramBatch& batch, const Endpoint& source,
     const FragmentHeader& header = fragment->header;
     if (header.is_probe()) return forward_probe(header, datagram);
     if (!is_new_fragment(header)) return;
-    if (datagram.size() != pending_datagram_size_) flush_fragments();
+    if (datagram.size() != pending_datagram_size_ || header.publisher_address != pending_publisher_address_)
+      flush_fragments();
+    pending_publisher_address_ = header.publisher_address;
     pending_datagram_size_ = datagram.size();
     pending_bytes_.insert(pending_bytes_.end(), datagram.begin(), datagram.end());
     if (header.column_index + 1 == header.layout.column_count ||
@@ -43,7 +45,7 @@ void Forwarder::flush_fragments() noexcept {
   const std::vector<HostConfig>& hosts = context_.config.hosts;
   for (std::size_t distance = 0; distance < hosts.size(); ++distance) {
     const HostConfig& host = hosts[(context_.host_index + distance) % hosts.size()];
-    if (host.is_publisher || host.is_removed) continue;
+    if (host.address == pending_publisher_address_ || host.is_removed) continue;
     const std::size_t size = context_.transport.send(context_.config.get_endpoint(host.address, Port::kLive),
                                                      {pending_bytes_, pending_datagram_size_});
     if (distance != 0) context_.counters[Counter::kRelayBytesSent].add(size);

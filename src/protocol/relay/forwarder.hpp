@@ -9,7 +9,7 @@
 
 namespace furlong {
 
-// Sends the fragments that a publisher gives this host, byte for byte, to every host that is not a publisher. It shares
+// Sends the fragments that a publisher gives this host, byte for byte, to every host but that publisher. It shares
 // nothing with the host's Receiver, and has a thread of its own. Its transport is the Port::kRelay socket.
 //
 // Invariant: a fragment is forwarded at most once, only by the host that it names, and only if it came from its
@@ -32,9 +32,10 @@ class Forwarder {
 
   HostContext context_;
   FragmentReader reader_;
-  // Fragments of one size, which leave in one send for each host.
+  // Fragments of one size and one publisher, which leave in one send for each host.
   std::vector<std::byte> pending_bytes_;
   std::size_t pending_datagram_size_ = 0;
+  std::uint32_t pending_publisher_address_ = 0;
   std::array<FragmentId, 64> highest_ids_{};  // Of those forwarded, in ascending order.
 };
 

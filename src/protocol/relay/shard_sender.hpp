@@ -10,7 +10,7 @@ namespace furlong {
 [[nodiscard]] BatchLayout select_layout(const DatagramBatch& batch, std::size_t max_datagram_size,
                                         std::size_t max_data_shard_count) noexcept;
 
-// The publisher's side of the rotation. It reaches every host that is not a publisher.
+// The publisher's side of the rotation. It reaches every other host, standbys included.
 //
 // Invariant: the shards of one batch go to different hosts, and an epoch's batch numbers are consecutive from 0.
 class ShardSender {
