@@ -93,13 +93,30 @@ Choosing by the current rate would avoid that cost at low rates, but needs the l
 | Where order is restored | Before the receiver, which keeps treating a hole as a loss | In its reorder window: the loss flag, the requests and the queue estimates would each need a delay |
 | How a host is judged | A random second host confirms a fragment that came through it | The forwarder's own acknowledgement misses a fault between it and the other hosts, which is what `slow-relay` injects |
 | Thresholds | Relative to the median host | Absolute ones remove everyone when the publisher's link stalls, and direct sends to 59 hosts then cause the overload |
-| The standby | A direct copy | Through the rotation, the publisher would send one stream less. But the standby's input, which also has the feed, is the narrowest link, and a takeover would depend on third hosts |
 | Batching | A minimum interval that grows with the cluster | Natural batching: two sends take the publisher a few microseconds, and every host would then spend all its time on tiny batches |
 | A new epoch | Every host starts as a member | Direct sends until hosts answer would multiply the takeover's backlog by 59 |
 | The role `relay` | It changes nothing | If only those hosts forwarded, each would send more than before |
 
 One bug came from reading: a single fragment of a higher epoch, whose batch never completes, made the assembler ignore the current epoch for good.
 The receiver now follows that epoch too, so the publishers learn of it and move above it.
+
+## The standby
+
+It first had a direct copy without parity: its input also carries the feed, and a takeover then depended on no third host. Real machines refuted that. The copy is one flow of 110 MB/s in a burst, which is
+[about what one pair of machines carries](time-tables.md#why-the-feed-is-late). The two publishers missed 3.7M and 6.9M updates in a minute as standbys, where a healthy plain host missed 3.0M, and were often not ready.
+
+| In streams, in a burst | Direct copy | Through the rotation |
+|---|---|---|
+| The active publisher sends | 2.5 | 1.5 |
+| It sends and receives | 3.5 | 2.5 |
+| The standby receives | 2, in two flows | 2.5, in 59 flows |
+
+A takeover does not need the stream's last batches: the standby continues from wherever its segment ends, and hosts that are ahead compare.
+
+## More shards
+
+Eight data shards with two or three parity shards were tried again in the model, at 24 MB/s with bursts of 110 MB/s. They cut the publisher's bytes only from 1.84 to 1.79 and 1.83 streams, because most batches are small,
+and raised the p99 from 6.7 to 7.6-9.1 ms. Three copies of small batches cost 2.2 streams and gained 0.05 ms.
 
 ## Overload
 

@@ -136,10 +136,40 @@ The next step is the feed's path into the publishers: a second line or a repair,
 The question: where between the feed's sender and the publishers is the feed delayed and lost, and does that depend on the number of hosts? One machine has no such links.
 The smallest cluster that answers it has the feed, two publishers and eight hosts, and grows to 60 hosts only if those show no fault.
 
+Eleven machines showed it at 8daf250: five epochs in 20 s, three of them after a feed gap at one publisher. No socket, queue or interface of a guest counted a drop. Raw sockets on the same machines:
+
+| Probe | Result |
+|---|---|
+| The feed's load to two machines, eight runs of 5 s | Five runs lost 0.1 to 0.9%, mostly at both machines. Nothing was reordered |
+| 1 MB back to back to one machine | No loss, in eight trials |
+| 2 MB | Up to 21% lost |
+| 4 MB in datagrams of 8,900 bytes | 20 to 60% lost |
+| The rate at which those arrive | 100 to 160 MB/s |
+
+**Each pair of machines has a queue of 1.2 to 2 MB that drops silently, and a burst of the feed nearly fills that pair's capacity.** A sender that stalls for 20 ms in a burst overflows it when it resumes.
+So the feed needs a repair path, no peer may be sent more than about 0.5 MB at once, and the standby's direct copy of the stream, which was a second such flow, [went into the rotation](relay-rotation.md#the-standby).
+Once the active publisher's feed was 66 ms late at the base rate, and caught up as soon as that machine stopped sending: its two directions compete.
+
 ### Which code and batching suit real machines
 
 The question: with one publisher, so that no takeover interferes, how far is the rotation from raw sockets on 60 machines, and which number of shards, batch interval and reorder timeout is best there?
 A model and namespaces ranked the codes differently, and a forwarder's cost grows with the number of hosts, so this needs all 60.
+
+One run of 9 s each, at 8daf250 with the parameters changed. Cells are ms until the ring, or until a batch is complete for raw sockets.
+
+| Publisher's machine | Variant | In the publisher's ring: p99 | Median host: p50 | p99 | 90% host: p99 | Last | Median host's losses | MB/s in |
+|---|---|---|---|---|---|---|---|---|
+| 53% of its CPU time stolen | Default | 255 | 49 | 299 | 319 | 554 | 21 | 37 |
+| | Raw sockets, two runs | | 20; 21 | 307; 176 | 346; 180 | 421; 489 | | |
+| 4 to 25% stolen | Default | 36 | 11.6 | 74 | 303 | 1,567 | 10 | 45 |
+| | A batch in 2 ms | 19 | 11.1 | 70 | 251 | 1,503 | 40 | 44 |
+| | That, and 8 data shards | 9 | 10.4 | 59 | 192 | 1,424 | 27 | 38 |
+| | A reorder timeout of 50 ms | 6 | 7.9 | 44 | 412 | 3,390 | 0 | 49 |
+| | Raw sockets, a batch in 0.5 and in 2 ms | | 37; 8.6 | 122; 124 | 248; 146 | 371; 254 | | |
+
+- **The publisher's machine decides the result,** for raw sockets too. The stolen time changed more between runs than the variants did, so these runs do not rank the codes.
+- **The median host's losses were false.** They were late shards, and vanish with a longer reorder timeout.
+- **The last hosts lose 60% of their CPU time.** All their paths are late together, so a repair or a snapshot only adds to their backlog.
 
 ### `unicast-design-load` on one machine
 
