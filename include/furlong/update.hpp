@@ -172,6 +172,8 @@ struct UserValue {
 
 inline constexpr std::uint8_t kEndOfEventFlag = 1;  // The last update of one upstream event.
 inline constexpr std::uint8_t kRefreshFlag = 2;     // Repeats a current value; nothing happened in the market.
+// A refresh ends its event, unless it has this flag and lacks kEndOfEventFlag. It means nothing on another update.
+inline constexpr std::uint8_t kRefreshInEventFlag = 16;
 
 namespace detail {
 // An invalidation of all fields of whichever instrument has update.symbol. The segment's writer resolves it to an id.

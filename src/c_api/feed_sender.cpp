@@ -1,9 +1,11 @@
 #include "furlong/feed_sender.hpp"
 
 #include "c_api/conversion.hpp"
+#include "c_api/event_flags.hpp"
 
 struct FurlongFeedSender {
   furlong::FeedSender instance;
+  furlong::c_api::EventFlags event_flags{};
 };
 
 using namespace furlong;
@@ -21,7 +23,8 @@ void furlong_feed_sender_close(FurlongFeedSender* sender) noexcept { delete send
 
 FurlongPublishResult furlong_feed_sender_send(FurlongFeedSender* sender, const FurlongUpdate* updates,
                                               size_t update_count, int64_t arrival_time_ns) noexcept {
-  return static_cast<FurlongPublishResult>(sender->instance.send(view_updates(updates, update_count), arrival_time_ns));
+  return static_cast<FurlongPublishResult>(
+      sender->instance.send(sender->event_flags.mark_batch(view_updates(updates, update_count)), arrival_time_ns));
 }
 
 void furlong_feed_sender_send_heartbeat(FurlongFeedSender* sender, int64_t arrival_time_ns) noexcept {

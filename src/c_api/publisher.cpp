@@ -4,9 +4,11 @@
 #include <span>
 
 #include "c_api/conversion.hpp"
+#include "c_api/event_flags.hpp"
 
 struct FurlongPublisher {
   furlong::Publisher instance;
+  furlong::c_api::EventFlags event_flags{};
 };
 
 using namespace furlong;
@@ -22,22 +24,24 @@ void furlong_publisher_close(FurlongPublisher* publisher) noexcept { delete publ
 
 FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* publisher,
                                                             const FurlongFeedMessage* message) noexcept {
+  const auto updates = publisher->event_flags.mark_message(view_updates(message->updates, message->update_count));
   return static_cast<FurlongPublishResult>(
       publisher->instance.publish_message({.session_start_ns = message->session_start_ns,
                                            .sequence = message->sequence,
                                            .feed_time_ns = message->feed_time_ns,
                                            .arrival_time_ns = message->arrival_time_ns,
-                                           .updates = view_updates(message->updates, message->update_count)}));
+                                           .updates = updates}));
 }
 
 FurlongPublishResult furlong_publisher_publish_feed_batch(FurlongPublisher* publisher,
                                                           const FurlongFeedBatch* batch) noexcept {
+  const auto updates = publisher->event_flags.mark_batch(view_updates(batch->updates, batch->update_count));
   return static_cast<FurlongPublishResult>(
       publisher->instance.publish_batch({.session_start_ns = batch->session_start_ns,
                                          .first_sequence = batch->first_sequence,
                                          .feed_time_ns = batch->feed_time_ns,
                                          .arrival_time_ns = batch->arrival_time_ns,
-                                         .updates = view_updates(batch->updates, batch->update_count)}));
+                                         .updates = updates}));
 }
 
 FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* publisher,
@@ -51,10 +55,10 @@ FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* 
 
 FurlongPublishResult furlong_publisher_load_snapshot(FurlongPublisher* publisher,
                                                      const FurlongFeedSnapshot* snapshot) noexcept {
-  return static_cast<FurlongPublishResult>(
-      publisher->instance.load_snapshot({.session_start_ns = snapshot->session_start_ns,
-                                         .next_sequence = snapshot->next_sequence,
-                                         .updates = view_updates(snapshot->updates, snapshot->update_count)}));
+  const auto updates = view_updates(snapshot->updates, snapshot->update_count);
+  publisher->event_flags.observe_updates(updates);
+  return static_cast<FurlongPublishResult>(publisher->instance.load_snapshot(
+      {.session_start_ns = snapshot->session_start_ns, .next_sequence = snapshot->next_sequence, .updates = updates}));
 }
 
 bool furlong_publisher_needs_snapshot(const FurlongPublisher* publisher) noexcept {
@@ -64,14 +68,13 @@ bool furlong_publisher_needs_snapshot(const FurlongPublisher* publisher) noexcep
 FurlongPublishResult furlong_publisher_publish_timed(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                      size_t update_count, int64_t arrival_time_ns,
                                                      int64_t feed_time_ns) noexcept {
-  return static_cast<FurlongPublishResult>(
-      publisher->instance.publish(view_updates(updates, update_count), arrival_time_ns, feed_time_ns));
+  return static_cast<FurlongPublishResult>(publisher->instance.publish(
+      publisher->event_flags.mark_batch(view_updates(updates, update_count)), arrival_time_ns, feed_time_ns));
 }
 
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                size_t update_count, int64_t arrival_time_ns) noexcept {
-  return static_cast<FurlongPublishResult>(
-      publisher->instance.publish(view_updates(updates, update_count), arrival_time_ns));
+  return furlong_publisher_publish_timed(publisher, updates, update_count, arrival_time_ns, FURLONG_NO_FEED_TIME);
 }
 
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) noexcept {

@@ -20,9 +20,7 @@ class RefreshCycle {
 
   // time_ns does not decrease.
   void apply_entry(const Update& entry, std::int64_t time_ns) {
-    entry_time_ns_ = time_ns;
-    if (!is_marker(entry.kind)) is_inside_event_ = (entry.flags & kEndOfEventFlag) == 0;
-    has_event_flags_ = has_event_flags_ || detail::marks_event_end(entry);
+    if (!is_marker(entry.kind)) is_inside_event_ = detail::has_continuing_flags(entry);
     const bool is_new = entry.kind == UpdateKind::kDefinition && !is_listed(entry.instrument_id);
     if (!table_.is_live() || (is_new && defined_ids_.empty())) position_ns_ = static_cast<double>(time_ns);
     if (is_new) {
@@ -33,11 +31,10 @@ class RefreshCycle {
     table_.apply_entry(entry);
   }
 
-  // Before an entry with time_ns. A refresh would end an event early. That ends at its flag or, in a feed that does
-  // not set the flag, when time advances.
+  // Before an entry with time_ns. A refresh would end an event early.
   [[nodiscard]] bool is_refresh_due(std::int64_t time_ns) const noexcept {
     return (static_cast<double>(time_ns) - position_ns_) * static_cast<double>(defined_ids_.size()) >= cycle_ns_ &&
-           (!is_inside_event_ || (!has_event_flags_ && time_ns > entry_time_ns_)) && table_.is_live();
+           !is_inside_event_ && table_.is_live();
   }
 
   // Emits the next instrument, and returns the time at which it was due. There must be an instrument.
@@ -74,9 +71,7 @@ class RefreshCycle {
   std::vector<bool> is_listed_;             // By id.
   std::size_t next_index_ = 0;
   double position_ns_ = 0;  // When the last refresh was due.
-  std::int64_t entry_time_ns_ = 0;
   bool is_inside_event_ = false;
-  bool has_event_flags_ = false;
 };
 
 }  // namespace furlong

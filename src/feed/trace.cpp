@@ -89,8 +89,8 @@ void BufferedTrace::emit_update(std::int64_t clock_time_ns, const Update& update
   is_inside_event_ = detail::continues_event(update);
 }
 
-void BufferedTrace::emit_definition(std::int64_t clock_time_ns, Update definition) {
-  if (is_inside_event_) continue_event(definition);
+void BufferedTrace::emit_definition(std::int64_t clock_time_ns, Update definition, const Update& next_update) {
+  if (is_inside_event_ || (next_update.flags & kRefreshFlag) != 0) continue_event(definition);
   emit_update(clock_time_ns, definition);
 }
 

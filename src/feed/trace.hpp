@@ -79,12 +79,13 @@ class Trace {
 // Makes `update` the last one of its feed message and event.
 inline void end_event(Update& update) noexcept {
   detail::set_feed_step(update, detail::kFinalStep);
-  if (detail::continues_event(update)) update.flags |= kEndOfEventFlag;
+  if (detail::has_continuing_flags(update)) update.flags |= kEndOfEventFlag;
 }
 
-// Makes the event of `update` go on. A refresh does that only inside a message.
+// Makes the event of `update` go on, also if it becomes the last update of a message.
 inline void continue_event(Update& update) noexcept {
-  if ((update.flags & kRefreshFlag) == 0) update.flags &= ~kEndOfEventFlag;
+  update.flags &= ~kEndOfEventFlag;
+  if ((update.flags & kRefreshFlag) != 0) update.flags |= kRefreshInEventFlag;
 }
 
 [[nodiscard]] inline std::uint64_t get_missing_count(const Update& feed_gap) noexcept {
@@ -156,8 +157,9 @@ class BufferedTrace : public Trace {
   virtual bool decode_next() { return false; }
   // Schedules `update` at clock_time_ns less the first clock_time_ns, but not before the previous update.
   void emit_update(std::int64_t clock_time_ns, const Update& update);
-  // Emits a definition that the input only implies. It does not end the feed event that it falls into.
-  void emit_definition(std::int64_t clock_time_ns, Update definition);
+  // Emits a definition that the input only implies. It does not end the feed event that it falls into, nor one
+  // before a next_update that is a refresh, since its initial values would then be fresh.
+  void emit_definition(std::int64_t clock_time_ns, Update definition, const Update& next_update = {});
   // For a decoder that has the scheduled times, and overrides get_start_time_ns.
   void append_entry(std::int64_t time_ns, const Update& entry) { block_.append(time_ns, entry); }
   // The same for `count` entries, which the caller fills in.

@@ -4,7 +4,6 @@
 #include "feed/files/recording_parts.hpp"
 #include "feed/recorded_stream.hpp"
 #include "furlong/backtest.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -112,8 +111,7 @@ TEST_F(RecordedEvent, RefreshInsideAMessageSplitsNoEvent) {
   }
   stream_.finish_recording();
   EXPECT_THAT(run_backtest(get_parts_pattern()), ElementsAre(1));
-  const std::string csv_path = export_recording();
-  test_support::expect_failure("refresh-inside-replayed-message", [&] { run_backtest(csv_path); });
+  EXPECT_THAT(run_backtest(export_recording()), ElementsAre(1));
 }
 
 TEST_F(RecordedEvent, ExportedSnapshotShowsNoDefaultVolume) {
@@ -133,8 +131,7 @@ TEST_F(RecordedEvent, ExportedSnapshotShowsNoDefaultVolume) {
   } handler{&backtest.get_subscriber(), {}};
   backtest.run_to_end(handler);
   ASSERT_THAT(handler.volumes, testing::Contains(500));
-  test_support::expect_failure("refresh-inside-replayed-message",
-                               [&] { EXPECT_THAT(handler.volumes, testing::Each(500)); });
+  EXPECT_THAT(handler.volumes, testing::Each(500));
 }
 
 TEST_F(RecordedEvent, FirstCsvRowOfASymbolSplitsNoEvent) {

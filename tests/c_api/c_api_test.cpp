@@ -149,6 +149,22 @@ class StreamTest : public testing::Test {
   Events events_;
 };
 
+TEST_F(StreamTest, EventsSpanCallsFromTheFirstEndFlagOfAnyKind) {
+  start_stream();
+  publish_updates({make_quote(0), make_quote(1)});
+  poll_until_current();
+  ASSERT_EQ(events_.deliveries.size(), 2U);
+  EXPECT_TRUE(events_.deliveries[0].is_event_end);
+  FurlongUpdate status = make_update(0, FURLONG_KIND_STATUS);
+  FurlongUpdate last_quote = make_quote(1);
+  status.flags = last_quote.flags = FURLONG_FLAG_END_OF_EVENT;
+  for (const FurlongUpdate& update : {status, make_quote(0), last_quote}) publish_updates({update});
+  poll_until_current();
+  ASSERT_EQ(events_.deliveries.size(), 5U);
+  EXPECT_FALSE(events_.deliveries[3].is_event_end);
+  EXPECT_TRUE(events_.deliveries[4].is_event_end);
+}
+
 TEST_F(StreamTest, ChangesTheSubscription) {
   start_stream();
   publish_listing(2, "XOM");

@@ -1,7 +1,6 @@
 // Where the events of a live feed end.
 
 #include "feed/linked_admission_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -17,20 +16,15 @@ class EventFlag : public LinkedAdmissionFixture {
   }
 };
 
-TEST_F(EventFlag, EachMessageIsAnEventInAFeedWithoutFlags) {
-  ASSERT_EQ(admit_message(1, {make_opening(1)[0]}), kAccepted);
-  const Updates updates(200, clear_flags(make_bid(2)));
-  ASSERT_EQ(admission_.admit_batch({session_start_ns_, 2, get_feed_time_ns(), now_ns_, updates}, now_ns_), kAccepted);
-  EXPECT_EQ(sink_.get_table().get_position().next_sequence, 202U);
-  EXPECT_EQ(get_open_event_sequence(), 0U);
-}
-
-TEST_F(EventFlag, RefreshOfASenderDoesNotShowThatTheFeedHasFlags) {
-  Update refresh = make_bid(1);
-  refresh.flags |= kRefreshFlag;
-  ASSERT_EQ(admit_message(1, {make_opening(1)[0], refresh}), kAccepted);
-  ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
-  EXPECT_EQ(get_open_event_sequence(), 0U);
+TEST_F(EventFlag, RefreshEndsItsEventUnlessItHasTheFlagToContinue) {
+  ASSERT_EQ(admit_message(1, make_opening(1)), kAccepted);
+  std::uint64_t sequence = 2;
+  for (const unsigned flags : {0U, 1U, 2U, 3U, 16U, 17U, 18U, 19U}) {
+    Update update = make_bid(2);
+    update.flags = static_cast<std::uint8_t>(flags);
+    ASSERT_EQ(admit_message(sequence++, {update}), kAccepted);
+    EXPECT_EQ(get_open_event_sequence() != 0, flags == 0 || flags == 16 || flags == 18) << "flags=" << flags;
+  }
 }
 
 TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
@@ -47,21 +41,10 @@ TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
 TEST_F(EventFlag, FirstEventOfAFeedWithFlagsSpansMessages) {
   ASSERT_EQ(admit_message(1, {make_opening(1)[0]}), kAccepted);
   ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
-  test_support::expect_failure("first-event-of-a-session", [&] { EXPECT_NE(get_open_event_sequence(), 0U); });
-}
-
-TEST_F(EventFlag, PublisherThatStartsInsideAnEventDoesNotEndIt) {
-  sink_.stream.set_feed_position({static_cast<std::uint64_t>(session_start_ns_), 5});
-  sink_.stream.open_event_sequence = 1;
-  ASSERT_EQ(admit_message(5, {clear_flags(make_bid(1))}), kAccepted);
   EXPECT_NE(get_open_event_sequence(), 0U);
 }
 
-TEST_F(EventFlag, PublisherThatStartsBetweenEventsLearnsOfTheFlagsFromTheMark) {
-  sink_.stream.set_feed_position({static_cast<std::uint64_t>(session_start_ns_), 5});
-  sink_.stream.feed_mark = {.feed_time_ns = get_feed_time_ns(), .next_sequence = 5, .has_event_flags = 1};
-  ASSERT_EQ(admit_heartbeat(5), kAccepted);
-  EXPECT_EQ(admission_.make_mark().has_event_flags, 1);
+TEST_F(EventFlag, FirstMessageOfALateStartDoesNotEndItsEvent) {
   ASSERT_EQ(admit_message(5, {clear_flags(make_bid(1))}), kAccepted);
   EXPECT_NE(get_open_event_sequence(), 0U);
 }

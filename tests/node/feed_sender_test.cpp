@@ -135,12 +135,14 @@ TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfAnEventThatSpansCalls) {
   EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
 }
 
-TEST_F(FeedSenderTest, FeedWithoutEventFlagsIsRefreshed) {
+TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfTheFirstEvent) {
   opening_[1].flags = 0;
-  for (int cycle = 0; cycle < 2; ++cycle) {
-    send(opening_, 0);
-    EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
-  }
+  send(opening_, 0);
+  const std::uint64_t sequence = sender_.get_position().next_sequence;
+  send({}, kSecondNs);
+  EXPECT_EQ(sender_.get_position().next_sequence, sequence);
+  send({make_quote(0, 0, {1, 2, 1, 1})}, 0);
+  EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
 }
 
 TEST_F(FeedSenderTest, SymbolMovesDoNotLengthenTheRefreshCycle) {

@@ -53,7 +53,6 @@ FeedItem FeedRun::take_item(std::int64_t clock_ns, std::int64_t now_ns) {
 void FeedRun::discard_messages() {
   next_item_.first_sequence = next_sequence_;
   next_item_.begin_index = get_size();
-  has_item_event_end_ = false;
 }
 
 std::uint64_t FeedRun::draw_sequence() {
@@ -67,15 +66,18 @@ std::uint64_t FeedRun::draw_sequence() {
   return next_sequence_++;
 }
 
-// A publisher can start at any item, and honors a missing flag only after it has seen one. A handler's snapshot must be
-// between two events.
+// A handler's snapshot must be between two events.
 void FeedRun::draw_event_flag(FeedEntry& entry) {
   if (!kinds_.contains(FaultKind::kLongEvents) || !entry.is_applicable || !is_defining_ ||
       kinds_.contains_any({FaultKind::kVariableMessages, FaultKind::kHandlerSnapshots, FaultKind::kPartialSnapshots})) {
     return;
   }
-  if (has_item_event_end_ && random_.draw_percent(80)) entry.update.flags &= ~kEndOfEventFlag;
-  has_item_event_end_ = has_item_event_end_ || entry.update.kind <= UpdateKind::kTrade;
+  // Readers are stale while an event is open for max_age, so an item ends the one that its predecessor has left open.
+  const bool continues_earlier_item =
+      get_size() != 0 && get_size() == next_item_.begin_index && continues_event(get_size() - 1);
+  if (continues_earlier_item || !random_.draw_percent(80)) return;
+  entry.update.flags &= ~kEndOfEventFlag;
+  if ((entry.update.flags & kRefreshFlag) != 0 && random_.draw_percent(50)) entry.update.flags |= kRefreshInEventFlag;
 }
 
 void FeedRun::append_entry(FeedEntry entry, const TrueState& state) {

@@ -111,7 +111,8 @@ class FeedRun {
   [[nodiscard]] bool continues_event(std::uint64_t index) const {
     const FeedEntry& entry = entries_[index];
     if (index + 1 < get_size() && entries_[index + 1].sequence == entry.sequence) return true;
-    return entry.update.kind != UpdateKind::kFeedGap && (entry.update.flags & (kEndOfEventFlag | kRefreshFlag)) == 0;
+    return entry.update.kind != UpdateKind::kFeedGap &&
+           (entry.update.flags == 0 || entry.update.flags == (kRefreshFlag | kRefreshInEventFlag));
   }
   [[nodiscard]] const std::vector<FeedItem>& get_sent_items() const { return sent_items_; }  // Without heartbeats.
   // The number of updates that `position` includes. Empty if the run never reached it.
@@ -166,7 +167,6 @@ class FeedRun {
   std::uint32_t refresh_index_ = 0;
   std::optional<std::uint32_t> suspended_symbol_index_;
   bool is_defining_ = true;
-  bool has_item_event_end_ = false;  // next_item_ has a quote or a trade with kEndOfEventFlag.
 };
 
 }  // namespace furlong::simulation

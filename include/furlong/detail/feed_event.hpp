@@ -18,18 +18,17 @@ inline void set_feed_step(Update& update, std::uint16_t step) noexcept { update.
   return get_feed_step(update) != kFinalStep;
 }
 
-// The one definition of a feed event: true if the stream's next update belongs to the same event as `update`. An event
-// ends with the first message whose last update has kEndOfEventFlag, is a refresh or is a feed gap.
-[[nodiscard]] inline bool continues_event(const Update& update) noexcept {
-  return continues_message(update) ||
-         ((update.flags & (kEndOfEventFlag | kRefreshFlag)) == 0 && update.kind != UpdateKind::kFeedGap);
+// True if the event of `update` goes on after its message.
+[[nodiscard]] inline bool has_continuing_flags(const Update& update) noexcept {
+  return (update.flags & kEndOfEventFlag) == 0 &&
+         (update.flags & (kRefreshFlag | kRefreshInEventFlag)) != kRefreshFlag && update.kind != UpdateKind::kFeedGap;
 }
 
-// True if `update` shows that its feed marks the ends of events. A feed that does not may still build other kinds with
-// the make_ functions, and its refreshes may come from a FeedSender.
-[[nodiscard]] inline bool marks_event_end(const Update& update) noexcept {
-  return (update.flags & (kEndOfEventFlag | kRefreshFlag)) == kEndOfEventFlag &&
-         (update.kind <= UpdateKind::kTrade || is_user_kind(update.kind));
+// The one definition of a feed event: true if the stream's next update belongs to the same event as `update`. An event
+// ends with the first message whose last update has kEndOfEventFlag, is a feed gap, or is a refresh without
+// kRefreshInEventFlag.
+[[nodiscard]] inline bool continues_event(const Update& update) noexcept {
+  return continues_message(update) || has_continuing_flags(update);
 }
 
 }  // namespace furlong::detail

@@ -38,7 +38,8 @@ inline constexpr std::array<std::string_view, 18> kCsvColumnNames{
     "ask_size", "price",           "size",           "status",    "volume",       "aggressor_side",
     "venue_id", "condition_flags", "invalid_fields", "payload",   "update_flags", "scheduled_time_ns"};
 
-inline constexpr std::uint8_t kCsvFlags = kEndOfEventFlag | kRefreshFlag;  // Those of the column update_flags.
+// Those of the column update_flags.
+inline constexpr std::uint8_t kCsvFlags = kEndOfEventFlag | kRefreshFlag | kRefreshInEventFlag;
 
 inline constexpr std::array<std::string_view, 3> kCsvSideNames{"", "buy", "sell"};
 

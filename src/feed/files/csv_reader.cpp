@@ -123,7 +123,7 @@ class CsvTrace final : public BufferedTrace {
     const std::int64_t time_ns = row.scheduled_time_ns.value_or(
         row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns);
     if (row.needs_definition && update.kind != UpdateKind::kDefinition)
-      emit_definition(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol));
+      emit_definition(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol), update);
     emit_update(time_ns, update);
   }
 
@@ -172,6 +172,8 @@ class CsvTrace final : public BufferedTrace {
       }
       start_time_ns_ = std::max(start_time_ns_, time_ns);
       row.is_opening = change_time_ns_ == kMaxInteger;
+      // Release 0.3 marked only the last row of each instrument's state.
+      if (row.is_opening && (row.update.flags & kEndOfEventFlag) == 0) continue_event(row.update);
       return row;
     }
     check_time_unit();
@@ -349,6 +351,7 @@ class CsvTrace final : public BufferedTrace {
   bool apply_flags(Update& update) {
     if (!has_value(kUpdateFlags)) return false;
     const auto flags = static_cast<std::uint8_t>(parse_code(kUpdateFlags, kCsvFlags));
+    if ((flags & ~kCsvFlags) != 0) table_.throw_value_error(kUpdateFlags, "expected a sum of 1, 2 and 16");
     update.flags = (update.flags & ~kEndOfEventFlag) | flags;
     return (flags & kRefreshFlag) != 0;
   }

@@ -153,9 +153,10 @@ class CsvWriter {
 
   void write_row(const Symbol& symbol, const Update& update) {
     // An opening state must name each of its symbols, and a refresh with an earlier time would define its symbol too
-    // early.
+    // early. A definition that only another kind of row implies can end its event.
     if (pending_definition_ && pending_definition_->symbol == symbol &&
-        ((update.flags & kRefreshFlag) == 0 || pending_definition_->source_time_ns <= update.source_time_ns) &&
+        ((update.flags & kRefreshFlag) == 0 ? !detail::continues_event(*pending_definition_)
+                                            : pending_definition_->source_time_ns <= update.source_time_ns) &&
         (pending_definition_->flags & ~update.flags & kRefreshFlag) == 0)
       pending_definition_.reset();
     flush_definition();
@@ -172,8 +173,9 @@ class CsvWriter {
                    symbol == Symbol{} ? "" : format_symbol(symbol));
     auto column = static_cast<std::size_t>(format_values(update, row_));
     while (column++ != static_cast<std::size_t>(CsvColumn::kUpdateFlags)) row_.push_back(',');
-    if (const int flags = update.flags & kCsvFlags; flags != kEndOfEventFlag)
-      row_.push_back(static_cast<char>('0' + flags));
+    const bool is_refresh_in_event = (update.flags & kRefreshFlag) != 0 && detail::has_continuing_flags(update);
+    const int flags = update.flags & (is_refresh_in_event ? kCsvFlags : kCsvFlags & ~kRefreshInEventFlag);
+    if (flags != kEndOfEventFlag) fmt::format_to(fmt::appender(row_), FMT_COMPILE("{}"), flags);
     if (has_scheduled_times_) fmt::format_to(fmt::appender(row_), FMT_COMPILE(",{}"), scheduled_time_ns_);
     row_.push_back('\n');
     output_.append(std::as_bytes(std::span(row_.data(), row_.size())));

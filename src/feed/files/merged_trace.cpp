@@ -82,7 +82,7 @@ class MergedTrace final : public BufferedTrace {
       return;  // Every input defines a symbol at its first use.
     }
     if (overlap_.is_repetition(update, symbol, time_ns_, input_index_)) return;
-    if (needs_definition_[id]) emit_definition(time_ns_, make_definition(id, update.source_time_ns, symbol));
+    if (needs_definition_[id]) emit_definition(time_ns_, make_definition(id, update.source_time_ns, symbol), update);
     needs_definition_[id] = false;
     emit_update(time_ns_, update);
   }

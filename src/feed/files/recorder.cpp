@@ -144,7 +144,11 @@ void Recorder::on_update(const Update& update, const Delivery& delivery) {
   Update& entry = block_.updates.back();
   entry.instrument_id = get_recorded_id(delivery.instrument);
   // A recording lacks the unsubscribed updates, which can have the end of the event or of its message.
-  delivery.is_event_end ? end_event(entry) : continue_event(entry);
+  if (delivery.is_event_end) {
+    end_event(entry);
+  } else if ((entry.flags & kRefreshFlag) == 0 || !detail::continues_event(entry)) {
+    continue_event(entry);
+  }
   if (resumed_) [[unlikely]]
     resumed_->table.apply_entry(entry);
 }

@@ -102,6 +102,7 @@ class FlatTrace final : public BufferedTrace {
   }
 
   void convert_entry(const Update& entry) {
+    flush_snapshot_update(entry);
     const bool is_new_symbol =
         has_output_gap_ && entry.kind == UpdateKind::kDefinition &&
         (!table_.is_defined(entry.instrument_id) || table_.get_state(entry.instrument_id).symbol != entry.symbol);
@@ -110,7 +111,11 @@ class FlatTrace final : public BufferedTrace {
       has_input_gap_ = true;
       emit_feed_gap(get_missing_count(entry));
     } else if (!is_marker(entry.kind)) [[likely]] {
-      append_update(entry);
+      if (is_inside_snapshot_) {
+        snapshot_update_ = entry;
+      } else {
+        append_update(entry);
+      }
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
       if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry.instrument_id);
@@ -125,10 +130,18 @@ class FlatTrace final : public BufferedTrace {
     }
   }
 
+  // The updates of one instrument in a snapshot are one event, so each waits for the next entry.
+  void flush_snapshot_update(const Update& next_entry) {
+    std::optional<Update> update = std::exchange(snapshot_update_, std::nullopt);
+    if (!update) return;
+    if (update->kind == UpdateKind::kTrade) update->kind = UpdateKind::kLastTrade;  // As release 0.3 recorded it.
+    const bool is_update = !is_marker(next_entry.kind) && next_entry.kind != UpdateKind::kFeedGap;
+    is_update&& next_entry.instrument_id == update->instrument_id ? continue_event(*update) : end_event(*update);
+    append_update(*update);
+  }
+
   void append_update(Update update) {
-    if (is_inside_snapshot_ && update.kind == UpdateKind::kTrade)  // As release 0.3 recorded it.
-      update.kind = UpdateKind::kLastTrade;
-    // Each update becomes a message of its own, so only its flag can continue the event.
+    // Each update becomes a message of its own, so only its flags can continue the event.
     if (detail::continues_event(update)) continue_event(update);
     detail::set_feed_step(update, detail::kFinalStep);
     append_entry(input_.get_time_ns(), update);
@@ -170,6 +183,7 @@ class FlatTrace final : public BufferedTrace {
   MarketTable table_;                // The input's state, while needs_defaults().
   std::int64_t output_time_ns_ = 0;  // Of the last update or feed gap.
   std::int64_t source_time_ns_ = 0;
+  std::optional<Update> snapshot_update_;  // The last one that was read.
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
   bool has_output_gap_ = false;

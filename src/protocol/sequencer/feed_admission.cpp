@@ -138,8 +138,6 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
   const UpdateRun run{sequence, Numbering::kOneEach, call.updates.subspan(sequence - call.first_sequence)};
-  has_event_flags_ = has_event_flags_ || std::ranges::any_of(call.updates, detail::marks_event_end) ||
-                     has_stream_event_flags(sequence);
   if (are_publishable(run.updates, config_)) [[likely]] {
     publish_run(run, message_count == 1);
   } else {
@@ -155,34 +153,9 @@ inline void FeedAdmission::publish_run(const UpdateRun& run, bool is_one_message
     sink_.apply_updates({sequence, numbering, std::array{make_invalidation(0, 0, 0)}}, times_.origin_ns);
   } else if (is_one_message && updates.size() > 1) {
     sink_.apply_updates({sequence, Numbering::kPartial, updates.first(updates.size() - 1)}, times_.origin_ns);
-    publish_message_ends({sequence, numbering, updates.last(1)});
+    sink_.apply_updates({sequence, numbering, updates.last(1)}, times_.origin_ns);
   } else {
-    publish_message_ends(run);
-  }
-}
-
-// What a publisher that started late has missed before feed_sequence. The mark can trail the stream, which only a feed
-// with event flags can leave between two messages of an event.
-bool FeedAdmission::has_stream_event_flags(std::uint64_t feed_sequence) const noexcept {
-  const FeedMark& mark = stream_.feed_mark;
-  return is_stream_in(position_.session_id) &&
-         ((mark.has_event_flags != 0 && feed_sequence >= mark.next_sequence) ||
-          (stream_.open_event_sequence != 0 && stream_.get_feed_position().partial_update_count == 0));
-}
-
-// In a feed that does not mark the ends of its events, each message is one. Otherwise its first event would never end.
-inline void FeedAdmission::publish_message_ends(UpdateRun run) noexcept {
-  if (has_event_flags_ || run.numbering == Numbering::kPartial) [[likely]]
-    return sink_.apply_updates(run, times_.origin_ns);
-  while (!run.updates.empty()) {
-    const auto copies = std::span(flagged_copies_).first(std::min(run.updates.size(), flagged_copies_.size()));
-    std::ranges::transform(run.updates.first(copies.size()), copies.begin(), [](Update update) {
-      if (detail::continues_event(update)) update.flags |= kEndOfEventFlag;
-      return update;
-    });
-    sink_.apply_updates({run.first_sequence, run.numbering, copies}, times_.origin_ns);
-    run.first_sequence += copies.size();
-    run.updates = run.updates.subspan(copies.size());
+    sink_.apply_updates(run, times_.origin_ns);
   }
 }
 
@@ -269,7 +242,6 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
   has_snapshot_start_ = has_snapshot_start_ || newest_.next_sequence == 0;
-  has_event_flags_ = has_event_flags_ || std::ranges::any_of(snapshot.updates, detail::marks_event_end);
   sink_.load_snapshot(skip_to_last_gap(snapshot.updates), now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
   return check_updates(snapshot.updates, config_);
@@ -316,7 +288,6 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
   mark.is_trailing = mark.next_sequence < position_.next_sequence ? 1 : 0;
-  mark.has_event_flags = has_event_flags_ || has_stream_event_flags(mark.next_sequence) ? 1 : 0;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   return is_empty(position_) ? FeedMark{std::max(empty_time_ns, heartbeat_time_ns_), 1} : mark;
@@ -383,7 +354,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
   position_ = position;
   held_jump_.clear();
-  has_snapshot_start_ = has_conflict_ = has_event_flags_ = false;
+  has_snapshot_start_ = has_conflict_ = false;
   oldest_ = newest_ = {};
   stated_sequence_ = previous_stated_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;

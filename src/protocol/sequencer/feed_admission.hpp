@@ -76,8 +76,6 @@ class FeedAdmission {
   PublishResult publish_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   // `run` has the updates of one message if is_one_message, and otherwise one for each message.
   void publish_run(const UpdateRun& run, bool is_one_message) noexcept;
-  [[nodiscard]] bool has_stream_event_flags(std::uint64_t feed_sequence) const noexcept;
-  void publish_message_ends(UpdateRun run) noexcept;
   PublishResult publish_invalid_run(UpdateRun run, bool is_one_message, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_implausible_jump(const FeedBatch& call) const noexcept;
   // Publishes the held call if `call` follows it, and refuses it if `call` has a lower sequence and a later feed time.
@@ -106,7 +104,6 @@ class FeedAdmission {
   std::uint64_t timed_call_count_ = 0;
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
-  bool has_event_flags_ = false;          // The session has marked the end of an event.
   bool has_snapshot_start_ = false;       // A snapshot preceded the first message.
   bool has_stated_loss_ = false;          // Since the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first message of any session.
@@ -119,8 +116,7 @@ class FeedAdmission {
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
   std::int64_t reset_ns_ = kNoTimeNs;
-  std::array<Update, 64> copies_;          // Scratch space of publish_invalid_run.
-  std::array<Update, 64> flagged_copies_;  // Of publish_message_ends.
+  std::array<Update, 64> copies_;  // Scratch space of publish_invalid_run.
 };
 
 }  // namespace furlong

@@ -33,7 +33,7 @@ inline PublishResult check_updates(std::span<const Update> updates, const Cluste
                       : make_replacement(update, config.max_instruments);
   detail::set_feed_step(result, detail::kFinalStep);
   // A replacement ends a feed event only if the original does.
-  if (detail::continues_event({.kind = update.kind, .flags = update.flags})) result.flags &= ~kEndOfEventFlag;
+  if (detail::has_continuing_flags(update)) result.flags &= ~kEndOfEventFlag;
   return result;
 }
 
