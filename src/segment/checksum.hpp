@@ -10,9 +10,11 @@
 // one word. It is linear, so a writer adjusts it by what it changes (journal/bugs/damaged-segment.md).
 namespace furlong {
 
+inline constexpr std::uint64_t kChecksumMultiplier = 0x9E37'79B9'7F4A'7C15;
+
 // Never zero, so that zeroed memory is damaged. `index` is an instrument id, a ring position or a list index.
 [[nodiscard]] inline std::uint64_t get_checksum_seed(std::uint64_t index) noexcept {
-  return (index + 1) * 0x9E37'79B9'7F4A'7C15;
+  return (index + 1) * kChecksumMultiplier;
 }
 
 [[nodiscard]] inline std::uint64_t get_checksum_term(std::uint64_t word, std::size_t word_index) noexcept {

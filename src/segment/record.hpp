@@ -7,6 +7,7 @@
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/detail/feed_event.hpp"
 #include "furlong/update.hpp"
+#include "segment/line_group.hpp"
 
 namespace furlong {
 
@@ -70,10 +71,34 @@ using detail::set_feed_step;
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }
 
 // True for the kinds that change nothing but one existing instrument.
-[[nodiscard]] inline bool is_plain(UpdateKind kind) noexcept {
+[[nodiscard]] constexpr bool is_plain(UpdateKind kind) noexcept {
   return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary || kind == UpdateKind::kLastTrade ||
          is_user_kind(kind);
 }
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+// The fields in the first word of each update of a group.
+struct HeaderColumns {
+  WordOctet instrument_ids;
+  WordOctet kinds;
+  WordOctet feed_steps;
+
+  [[FURLONG_AVX512]] explicit HeaderColumns(WordOctet headers) noexcept
+      : instrument_ids(headers & UINT32_MAX),
+        kinds(headers >> 8 * offsetof(Update, kind) & UINT8_MAX),
+        feed_steps(headers >> 8 * offsetof(Update, reserved)) {}
+
+  // True if every kind is_plain, and every id is below instrument_count.
+  [[nodiscard, FURLONG_AVX512]] bool are_plain(std::uint64_t instrument_count) const noexcept {
+    constexpr std::uint64_t kPlainBits = [] {  // The top bit is that of kind 0.
+      std::uint64_t bits = 0;
+      for (unsigned kind = 0; kind < 64; ++kind) bits = bits << 1U | (is_plain(static_cast<UpdateKind>(kind)) ? 1 : 0);
+      return bits;
+    }();
+    return get_top_bits(kPlainBits << (kinds & 63U) & (kinds - 32) & (instrument_ids - instrument_count)) == UINT8_MAX;
+  }
+};
+#endif
 
 // True if the update is applied to the entry of its instrument_id.
 [[nodiscard]] inline bool has_instrument(const Update& update) noexcept {

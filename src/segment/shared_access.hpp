@@ -3,7 +3,7 @@
 #include <atomic>
 #include <cstdint>
 
-#include "segment/word_line.hpp"
+#include "segment/line_group.hpp"
 
 // Every access to the mutable part of a segment goes through these functions, except the writer's reads of what
 // it wrote itself. The memory-model tests compile the segment against another version of this file.
@@ -80,6 +80,16 @@ template <std::size_t Width>
 inline void stream_shared_line(std::uint64_t* words, const WordLine<Width>& line) noexcept {
   line.visit_indexes([&](std::size_t index) { stream_shared_vector(words + index * Width, line.vectors[index]); });
 }
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+[[nodiscard, FURLONG_AVX512]] inline WordOctet load_shared_octet(const std::uint64_t* words) noexcept {
+  return *reinterpret_cast<const volatile WordOctet*>(words);
+}
+
+[[FURLONG_AVX512]] inline void stream_shared_octet(std::uint64_t* words, WordOctet value) noexcept {
+  asm volatile("vmovntdq %1, %0" : "=m"(*reinterpret_cast<WordOctet*>(words)) : "v"(value));
+}
+#endif
 
 // A release fence that also covers the streamed stores.
 inline void fence_streamed() noexcept {

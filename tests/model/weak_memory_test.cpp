@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <map>
 #include <regex>
 #include <set>
@@ -286,6 +287,97 @@ std::string find_violation(const OrderingSite& weakened_site) {
   }
   return explore_former_symbols(weakened_site).violation;
 }
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+// A ring of 16 slots in which the record at each position follows from that position.
+class GroupRace {
+ public:
+  static constexpr std::uint64_t kSlotCount = 16;
+
+  // The reader expects the first group of the lap that starts at `position`.
+  explicit GroupRace(std::uint64_t position) : position_(position) {}
+
+  [[nodiscard]] static Update make_update(std::uint64_t position) {
+    const auto value = static_cast<std::uint32_t>(position);
+    return make_quote(value, value, {value, value, value, value});
+  }
+  void append_records(std::uint64_t end_position) {
+    for (std::uint64_t position = writer_.get_position(); position < end_position; ++position) {
+      writer_.append_record(make_update(position), position, 0, 1);
+      writer_.commit();
+    }
+  }
+  // Stores another record's words in the next slot without their version, as a writer that dies there does.
+  void write_partial_slot() {
+    const std::uint64_t position = writer_.get_position();
+    writer_.prepare_rewrite(make_update(1000), position, 0);
+  }
+  void prepare_rewrite() { writer_.prepare_rewrite(make_update(writer_.get_position()), writer_.get_position(), 0); }
+
+  // True if some execution accepts a wrong record. Without a weakened site, some execution must accept the group.
+  bool accepts_wrong_record(const std::function<void()>& write, std::size_t max_deviation_count,
+                            const std::optional<OrderingSite>& weakened_site) {
+    WriterTrace trace;
+    trace.record(write);
+    trace.seek(0);
+    WeakMemory memory(trace.get_steps(), 0, {max_deviation_count, weakened_site});
+    bool has_accepted = false;
+    for (bool has_more = true; has_more;) {
+      std::array<RecordLine, kGroupSize> records;
+      bool is_valid = false;
+      has_more = memory.run_execution([&] { is_valid = read_group(records); });
+      has_accepted = has_accepted || is_valid;
+      for (std::uint64_t index = 0; is_valid && index < kGroupSize; ++index) {
+        if (!is_identical(records[index].update, make_update(position_ + index)) ||
+            records[index].sequence != position_ + index)
+          return true;
+      }
+    }
+    EXPECT_TRUE(has_accepted || weakened_site);
+    return false;
+  }
+
+ private:
+  [[FURLONG_AVX512]] bool read_group(std::span<RecordLine> records) const {
+    LineGroup group{};
+    const bool is_valid = Slot::read_group(slots_.data(), position_, Slot::Lap(position_ / kSlotCount), group);
+    group.store_lines(records.data());
+    return is_valid;
+  }
+
+  std::array<Slot, kSlotCount> slots_{};
+  alignas(64) std::array<std::uint64_t, kSlotCount / 2> index_{};
+  std::uint64_t cursor_ = 0;
+  RingWriter writer_{{slots_.data(), index_.data(), &cursor_, kSlotCount}, 0};
+  std::uint64_t position_;
+};
+
+bool accepts_overwritten_group(const std::optional<OrderingSite>& weakened_site) {
+  GroupRace race(0);
+  race.append_records(GroupRace::kSlotCount);
+  return race.accepts_wrong_record([&] { race.append_records(3 * GroupRace::kSlotCount); }, 2, weakened_site);
+}
+
+bool accepts_partial_slot(const std::optional<OrderingSite>& weakened_site) {
+  GroupRace race(GroupRace::kSlotCount);
+  race.append_records(GroupRace::kSlotCount + kGroupSize - 2);
+  race.write_partial_slot();
+  const auto write = [&] {
+    race.prepare_rewrite();
+    race.append_records(GroupRace::kSlotCount + kGroupSize);
+  };
+  return race.accepts_wrong_record(write, kExhaustive, weakened_site);
+}
+
+// Each race needs one ordering of the writer, and one of the reader.
+TEST(WeakMemory, OneVersionValidatesAGroupOfSlots) {
+  if (!can_use_line_groups()) GTEST_SKIP() << "the processor has no AVX-512";
+  for (const auto accepts_wrong_record : {accepts_overwritten_group, accepts_partial_slot}) {
+    EXPECT_FALSE(accepts_wrong_record(std::nullopt));
+    EXPECT_EQ(std::ranges::count_if(find_ordering_sites(), accepts_wrong_record), 2);
+  }
+}
+#endif
 
 TEST(WeakMemory, FailsWhenAnyOneOrderingIsWeakened) {
   const std::vector<OrderingSite> sites = find_ordering_sites();

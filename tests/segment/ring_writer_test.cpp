@@ -18,12 +18,12 @@ struct Ring {
   std::uint64_t cursor = 0;
 };
 
-// A quarter of them have top bits, which a slot stores elsewhere.
-std::vector<TimedUpdate> make_updates(std::size_t count) {
+// One in top_bit_interval of them has top bits, which a slot stores elsewhere.
+std::vector<TimedUpdate> make_updates(std::size_t count, std::uint64_t top_bit_interval = 4) {
   std::mt19937_64 random(1);
   std::vector<TimedUpdate> updates(count);
   for (TimedUpdate& timed : updates) {
-    const unsigned shift = random() % 4 == 0 ? 0 : 1;
+    const unsigned shift = random() % top_bit_interval == 0 ? 0 : 1;
     timed.update = {static_cast<std::uint32_t>(random() % 1000), UpdateKind::kQuote, 1, 0,
                     static_cast<std::int64_t>(random() >> shift)};
     timed.update.payload_words = {random() >> shift, random() >> shift, random() >> shift};
@@ -122,6 +122,49 @@ TEST_P(RingWriterRuns, StoreTheSameBytesAsSingleRecords) {
         << "position=" << position;
     ASSERT_EQ(ring.index, expected.index) << "position=" << position;
   }
+}
+
+std::uint64_t count_valid_slots(const LapView& lap, std::uint64_t first_index, std::uint64_t max_count) {
+  Record record;
+  std::uint64_t count = 0;
+  while (count < max_count && lap.poll_record(first_index + count, record) == SlotStatus::kValid) ++count;
+  return count;
+}
+
+TEST_P(RingWriterRuns, AreReadLikeSingleRecords) {
+  const std::vector<TimedUpdate> updates = make_updates(2 * kSlotCount + 100, 32);
+  Ring ring;
+  RingWriter writer(ring.get_memory(), 0);
+  append_singly(writer, updates, updates.size());
+  std::array<RecordLine, 40> records;
+  for (std::uint64_t position = kSlotCount; position < updates.size() + 10; ++position) {
+    const std::uint64_t index = position % kSlotCount % 3;
+    const LapView lap = writer.get_lap(position - index);
+    const std::uint64_t max_count = std::min(position % records.size(), lap.get_slot_count() - index);
+    const std::uint64_t count = lap.read_records(index, max_count, records.data());
+    ASSERT_EQ(count, count_valid_slots(lap, index, max_count)) << "position=" << position;
+    for (std::uint64_t offset = 0; offset < count; ++offset) {
+      ASSERT_TRUE(is_identical(records[offset].update, updates[position + offset].update)) << "position=" << position;
+      ASSERT_EQ(records[offset].sequence, position + offset + 1);
+      ASSERT_EQ(records[offset].origin_time_ns, updates[position + offset].origin_time_ns);
+    }
+  }
+}
+
+TEST_P(RingWriterRuns, AreReadUpToAnyDamagedBit) {
+  constexpr std::size_t kCount = 2 * kGroupSize;
+  Ring ring;
+  RingWriter writer(ring.get_memory(), 0);
+  append_singly(writer, make_updates(kCount, UINT64_MAX), kCount);
+  const std::span<std::byte> bytes = std::as_writable_bytes(std::span(ring.slots).first(kCount));
+  std::array<RecordLine, kCount> records;
+  for (std::size_t bit_index = 0; bit_index < 8 * bytes.size(); ++bit_index) {
+    bytes[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+    ASSERT_EQ(writer.get_lap(0).read_records(0, kCount, records.data()), bit_index / 8 / sizeof(Slot))
+        << "bit_index=" << bit_index;
+    bytes[bit_index / 8] ^= std::byte{1} << bit_index % 8;
+  }
+  EXPECT_EQ(writer.get_lap(0).read_records(0, kCount, records.data()), kCount);
 }
 
 INSTANTIATE_TEST_SUITE_P(, RingWriterRuns, testing::Bool());

@@ -4,6 +4,48 @@
 
 namespace furlong {
 
+std::uint64_t LapView::copy_records(std::uint64_t count, RecordLine* records,
+                                    std::uint64_t prefetch_distance) const noexcept {
+  std::uint64_t index = 0;
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  while (can_use_line_groups() && count - index >= kGroupSize) {
+    index = copy_groups(index, count, records, prefetch_distance);
+    const std::uint64_t end_index = std::min(count, index + kGroupSize);
+    if (index != end_index) index = copy_singly(index, end_index, records, prefetch_distance);
+    if (index != end_index || index == count) return index;
+  }
+#endif
+  return copy_singly(index, count, records, prefetch_distance);
+}
+
+std::uint64_t LapView::copy_singly(std::uint64_t index, std::uint64_t end_index, RecordLine* records,
+                                   std::uint64_t prefetch_distance) const noexcept {
+  return call_with_widest_vectors([=, this](auto width) {
+    const LapView lap = *this;  // A local copy stays in registers across the stores.
+    std::uint64_t next_index = index;
+    for (; next_index != end_index; ++next_index) {
+      lap.prefetch_record(next_index + prefetch_distance);
+      if (lap.poll_record<width>(next_index, records[next_index]) != SlotStatus::kValid) break;
+    }
+    return next_index;
+  });
+}
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+[[FURLONG_AVX512, gnu::flatten]] std::uint64_t LapView::copy_groups(std::uint64_t index, std::uint64_t end_index,
+                                                                    RecordLine* records,
+                                                                    std::uint64_t prefetch_distance) const noexcept {
+  const LapView lap = *this;
+  for (LineGroup group; end_index - index >= kGroupSize; index += kGroupSize) {
+#pragma GCC unroll 8
+    for (std::size_t line = 0; line < kGroupSize; ++line) lap.prefetch_record(index + line + prefetch_distance);
+    if (!Slot::read_group(lap.first_slot_ + index, lap.first_position_ + index, lap.lap_, group)) break;
+    group.store_lines(records + index);
+  }
+  return index;
+}
+#endif
+
 bool RingView::wait_for_record(std::uint64_t position, Record& record) const noexcept {
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     const SlotStatus status = poll_record(position, record);

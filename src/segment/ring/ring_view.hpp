@@ -44,6 +44,16 @@ class LapView {
   [[nodiscard]] SlotStatus poll_record(std::uint64_t index, Target& record) const noexcept {
     return first_slot_[index].read<Width>(first_position_ + index, lap_, record);
   }
+  // Copies up to `count` records from `index` on, which stay within the lap, to an array of 64-byte structs that each
+  // start like a Record. Returns the number of leading valid ones; poll_record tells why the next is not. All other
+  // bytes of the `count` targets are garbage. It prefetches the slot prefetch_distance after each one.
+  template <typename Target>
+  [[nodiscard]] std::uint64_t read_records(std::uint64_t index, std::uint64_t count, Target* targets,
+                                           std::uint64_t prefetch_distance = 0) const noexcept {
+    static_assert(sizeof(Target) == sizeof(RecordLine) && alignof(Target) == alignof(RecordLine));
+    return LapView(first_slot_ + index, first_position_ + index, slot_count_ - index, lap_)
+        .copy_records(count, reinterpret_cast<RecordLine*>(targets), prefetch_distance);
+  }
   [[nodiscard]] Slot::Header peek_header(std::uint64_t index) const noexcept {
     return first_slot_[index].peek_header();
   }
@@ -56,6 +66,17 @@ class LapView {
   }
 
  private:
+  [[nodiscard]] std::uint64_t copy_records(std::uint64_t count, RecordLine* records,
+                                           std::uint64_t prefetch_distance) const noexcept;
+  // These two start at `index`, and return the index at which they stopped.
+  [[nodiscard]] std::uint64_t copy_singly(std::uint64_t index, std::uint64_t end_index, RecordLine* records,
+                                          std::uint64_t prefetch_distance) const noexcept;
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  [[nodiscard, FURLONG_AVX512]] std::uint64_t copy_groups(std::uint64_t index, std::uint64_t end_index,
+                                                          RecordLine* records,
+                                                          std::uint64_t prefetch_distance) const noexcept;
+#endif
+
   const Slot* first_slot_;
   std::uint64_t first_position_;
   std::uint64_t slot_count_;

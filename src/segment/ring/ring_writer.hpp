@@ -104,6 +104,42 @@ class RingWriter : public RingView {
     return count;
   }
 
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  // append_run for whole groups, with each instrument id plus one as the key. filter.accept_group(headers) gets the
+  // first word of each update. It stops at a group that is not accepted, or that has a word with its top bit.
+  template <typename GetUpdate, typename Filter>
+  [[FURLONG_AVX512]] std::uint64_t append_groups(std::uint64_t max_count, std::uint64_t first_sequence,
+                                                 GetUpdate get_update, Filter& filter) noexcept {
+    using Keys [[gnu::vector_size(32), gnu::may_alias, gnu::aligned(4)]] = std::uint32_t;
+    constexpr std::uint8_t kSequenceLane = 1U << offsetof(Record, sequence) / 8;
+    constexpr std::uint8_t kOriginLane = 1U << offsetof(Record, origin_time_ns) / 8;
+    const std::uint64_t position = position_;
+    Slot* const slots = &open_slot();
+    RecordLine* const staged = &staged_[position % kStagedCount];
+    std::uint32_t* const keys = &staged_keys_[position % kStagedCount];
+    const Slot::Lap lap = get_slot_lap(position);
+    WordOctet sequence = broadcast_word(first_sequence, kSequenceLane);
+    std::uint64_t count = 0;
+    for (LineGroup group; max_count - count >= kGroupSize; count += kGroupSize) {
+#pragma GCC unroll 8
+      for (std::size_t index = 0; index < kGroupSize; ++index) {
+        const auto& timed = get_update(count + index);
+        group.lines[index] =
+            load_lanes(sequence | broadcast_word(timed.origin_time_ns, kOriginLane), kSequenceLane - 1, &timed.update);
+        sequence += broadcast_word(1, kSequenceLane);
+      }
+      const WordOctet headers = group.get_column<0>();
+      if (get_top_bits(group.merge_lines()) != 0 || !filter.accept_group(headers)) [[unlikely]]
+        break;
+      Slot::write_group(slots + count, position + count, lap, group);
+      group.store_lines(staged + count);
+      *reinterpret_cast<Keys*>(keys + count) = __builtin_convertvector(headers, Keys) + 1;
+    }
+    position_ = position + count;
+    return count;
+  }
+#endif
+
   // Stores the index lines that are now complete, and the cursor. It also repairs a damaged cursor.
   void commit() noexcept {
     write_index_lines(cursor_, position_);

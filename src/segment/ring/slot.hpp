@@ -95,12 +95,62 @@ class alignas(64) Slot {
                : SlotStatus::kOverwritten;
   }
 
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  // write() for kGroupSize slots. No word of `records` has its top bit.
+  [[FURLONG_AVX512]] static void write_group(Slot* slots, std::uint64_t position, const Lap& lap,
+                                             const LineGroup& records) noexcept {
+    const WordOctet versions = compute_versions(position, lap, records);
+    const WordOctet tags = broadcast_word(lap.tag, kRecordLanes);
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      stream_shared_octet(slots[index].words_.data(),
+                          permute_lanes(records.lines[index] | tags, kVersionLane, versions, WordOctet{} + index));
+    }
+  }
+
+  // True if read() would find kGroupSize valid slots, none of whose words has its top bit. Otherwise `records` is
+  // garbage, and so is the last word of each line in any case.
+  //
+  // The last slot's version stands for both version loads of each slot. The first load follows the fence before this
+  // lap, and that of a prepare_rewrite in the group. After a word of lap L + 2, every version has changed.
+  [[nodiscard, FURLONG_AVX512]] static bool read_group(const Slot* slots, std::uint64_t position, const Lap& lap,
+                                                       LineGroup& records) noexcept {
+    const std::uint64_t& last_version = slots[kGroupSize - 1].words_[kVersionIndex];
+    const std::uint64_t version = begin_read(last_version);
+    if ((version & ~kChecksumMask) != lap.base_version) return false;
+    const WordOctet tags = broadcast_word(lap.tag, kRecordLanes);
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kGroupSize; ++index)
+      records.lines[index] = load_shared_octet(slots[index].words_.data()) ^ tags;
+    if (!validate_read(last_version, version)) return false;
+    const WordOctet errors = records.get_column<kVersionIndex>() ^ compute_versions(position, lap, records);
+    return find_nonzero_lanes((records.merge_lines() & kTopBit) | (errors & ~kChecksumMask)) == 0 &&
+           is_checksum_equal(find_nonzero_lanes(errors), 0);
+  }
+#endif
+
  private:
   static constexpr unsigned kVersionIndex = sizeof(Record) / 8;
   static constexpr unsigned kLapShift = 32;
   static constexpr std::uint64_t kChecksumMask = 0xFFFF'FF80;
   static constexpr std::uint64_t kTopBitsMask = 0x7F;
   static constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63U;
+  static constexpr std::array<std::uint64_t, kWordsPerLine> kRotations{19, 38, 57, 12, 31, 50, 5, 24};
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  static constexpr std::uint8_t kVersionLane = 1U << kVersionIndex;
+  static constexpr std::uint8_t kRecordLanes = kVersionLane - 1;
+
+  // For records without a top bit, from `position` on.
+  [[nodiscard, FURLONG_AVX512]] static WordOctet compute_versions(std::uint64_t position, const Lap& lap,
+                                                                  const LineGroup& records) noexcept {
+    WordOctet rotations;
+    std::memcpy(&rotations, kRotations.data(), sizeof(rotations));
+    const WordOctet terms = records.fold_rotated(kRecordLanes, rotations);
+    const WordOctet seeds = (((kLaneIndexes + position) ^ terms) + 1) * kChecksumMultiplier;
+    return (seeds >> kLapShift & kChecksumMask) | lap.base_version;
+  }
+#endif
 
   // Lap numbers have 31 bits, and wrap.
   [[nodiscard]] static bool is_of_earlier_lap(std::uint64_t version, const Lap& lap) noexcept {
@@ -110,7 +160,7 @@ class alignas(64) Slot {
   template <std::size_t Width>
   [[nodiscard]] static std::uint64_t compute_checksum(std::uint64_t position, const WordLine<Width>& line,
                                                       std::uint64_t top_bits) noexcept {
-    const std::uint64_t terms = (line & make_line<Width>(UINT64_MAX, 0)).fold_rotated({19, 38, 57, 12, 31, 50, 5, 24});
+    const std::uint64_t terms = (line & make_line<Width>(UINT64_MAX, 0)).fold_rotated(kRotations);
     return get_checksum_seed(position ^ top_bits << 57U ^ terms) >> kLapShift & kChecksumMask;
   }
   // `word` in each word of the record.

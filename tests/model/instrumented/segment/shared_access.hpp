@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "segment/word_line.hpp"
+#include "segment/line_group.hpp"
 
 // Replaces src/segment/shared_access.hpp, by include path, so that a test controls every shared access of the real
 // writer and the real subscriber.
@@ -116,6 +116,25 @@ void stream_shared_line(std::uint64_t* words, const WordLine<Width>& value, cons
                                                  {std::memory_order_relaxed, true, file, line});
   }
 }
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+[[nodiscard, FURLONG_AVX512]] inline WordOctet load_shared_octet(const std::uint64_t* words,
+                                                                 const char* file = __builtin_FILE(),
+                                                                 int line = __builtin_LINE()) noexcept {
+  WordOctet copy{};
+  for (std::size_t index = 0; index < kWordsPerLine; ++index)
+    copy[index] = load_shared(words[index], std::memory_order_relaxed, file, line);
+  return copy;
+}
+
+[[FURLONG_AVX512]] inline void stream_shared_octet(std::uint64_t* words, WordOctet value,
+                                                   const char* file = __builtin_FILE(),
+                                                   int line = __builtin_LINE()) noexcept {
+  for (std::size_t index = 0; index < kWordsPerLine; ++index)
+    test_support::intercept_store<std::uint64_t>(words[index], value[index],
+                                                 {std::memory_order_relaxed, true, file, line});
+}
+#endif
 
 inline void fence_streamed(const char* file = __builtin_FILE(), int line = __builtin_LINE()) noexcept {
   test_support::intercept_fence({std::memory_order_release, true, file, line});
