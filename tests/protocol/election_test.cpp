@@ -30,10 +30,10 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
   const StreamHealth healthy = mark_advanced({});
   const StreamHealth silent = mark_advanced({.silence_ns = kMs});
   const StreamHealth stalling = mark_advanced({.silence_ns = kMs, .steady_ns = 199 * kMs});
-  const StreamHealth lagging = mark_advanced({.lag_ns = 49 * kMs});
-  const StreamHealth stale = mark_advanced({.staleness_ns = 299 * kMs, .has_quorum = true});
-  const StreamHealth late = mark_advanced({.staleness_ns = 49 * kMs, .is_feed_late = true, .has_quorum = true});
-  const StreamHealth undelivered = mark_advanced({.undelivered_ns = 299 * kMs});
+  const StreamHealth worse = mark_advanced({.deficit_ns = 249 * kMs, .has_witness = true});
+  const StreamHealth late =
+      mark_advanced({.deficit_ns = 49 * kMs, .is_feed_late = true, .has_quorum = true, .has_witness = true});
+  const StreamHealth tolerated = mark_advanced({.silence_ns = kMs, .tolerance_ns = 80 * kMs});
   const StreamHealth handover = mark_advanced({.handover_ns = 0});
   const StreamHealth unreachable{.silence_ns = kSecondNs, .has_advanced = true};
   const Candidate ready{.can_continue = true, .is_in_epoch = true};
@@ -54,15 +54,27 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
       {"common start, other", {}, {}, {}, {kSilence, 300 * kMs}},
       {"restart, first", {.has_epoch = true}, {.is_first_publisher = true}, {}, {kSilence, 150 * kMs}},
       {"restart on its segment", {}, ready, {}, {kSilence, 100 * kMs}},
-      {"lag", lagging, ready, {}, {kLag, kMs}},
-      {"lag, incomplete", lagging, {kLess}, {}, {kSilence, 150 * kMs}},
-      {"lag from silence", mark_advanced({.silence_ns = 30 * kMs, .lag_ns = 49 * kMs}), {}, {}, {kSilence, 20 * kMs}},
-      {"stale", stale, ready, {}, {kStaleness, kMs}},
-      {"stale, incomplete", stale, {kLess}, {}, {kSilence, 150 * kMs}},
-      {"stale, no quorum", mark_advanced({.staleness_ns = kSecondNs}), ready, {}, {kSilence, 4 * kMs}},
-      {"late feed", late, ready, {5, 0}, {kStaleness, kMs}},
+      {"deficit", worse, ready, {}, {kDeficit, kMs}},
+      {"deficit, incomplete", worse, {kLess}, {}, {kDeficit, kMs}},
+      {"deficit, second rank", worse, {.rank = 1}, {}, {kDeficit, 26 * kMs}},
+      {"deficit from silence",
+       mark_advanced({.silence_ns = 30 * kMs, .deficit_ns = kSecondNs, .has_witness = true}),
+       {},
+       {},
+       {kSilence, 20 * kMs}},
+      {"deficit, no witness", mark_advanced({.deficit_ns = kSecondNs}), ready, {}, {kSilence, 4 * kMs}},
+      {"deficit, own stalls",
+       mark_advanced({.deficit_ns = 400 * kMs, .tolerance_ns = 80 * kMs, .has_witness = true}),
+       ready,
+       {},
+       {kDeficit, 10 * kMs}},
+      {"own stalls", tolerated, ready, {}, {kSilence, 79 * kMs}},
+      {"own stalls, needs a snapshot", tolerated, {}, {}, {kSilence, 79 * kMs}},
+      {"own stalls, full backlog", tolerated, {.can_continue = true, .is_backlog_full = true}, {}, {kSilence, 3 * kMs}},
+      {"awaits repairs", mark_advanced({.silence_ns = kMs, .is_ahead = true}), {}, {}, {kSilence, 299 * kMs}},
+      {"late feed", late, ready, {5, 0}, {kDeficit, kMs}},
       {"late feed, no quorum, displaced",
-       mark_advanced({.staleness_ns = kSecondNs, .is_feed_late = true}),
+       mark_advanced({.deficit_ns = kSecondNs, .is_feed_late = true, .has_witness = true}),
        {.is_in_epoch = true},
        {1, kSecondNs},
        {kSilence, 50 * kMs}},
@@ -77,7 +89,6 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
        {.has_missed_epoch = true},
        {5, 0},
        {kSilence, 400 * kMs}},
-      {"undelivered, incomplete", undelivered, {kLess}, {}, {kUndelivered, kMs}},
       {"displaced once", silent, ready, {1, 199 * kMs}, {kSilence, 15 * kMs}},
       {"displaced twice, stalls recur", stalling, ready, {2, kSecondNs}, {kSilence, 49 * kMs}},
       {"displaced twice, stalls have ended", silent, ready, {2, 200 * kMs}, {kSilence, 3 * kMs}},
@@ -86,8 +97,8 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
        silent,
        {.can_continue = true, .is_backlog_full = true, .is_in_epoch = true},
        {5, 0},
-       {kSilence, 15 * kMs}},
-      {"preemption in the backoff", lagging, {.is_in_epoch = true}, {3, 3990 * kMs}, {kLag, 10 * kMs}},
+       {kSilence, 3 * kMs}},
+      {"preemption in the backoff", worse, {.is_in_epoch = true}, {3, 3990 * kMs}, {kDeficit, 10 * kMs}},
       {"unreachable epoch, never displaced", unreachable, {}, {}, {kSilence, 0}},
       {"unreachable epoch", unreachable, {}, {1, 100 * kMs}, {kSilence, 3900 * kMs}},
       {"unreachable epoch, limit", unreachable, {}, {5, kSecondNs}, {kSilence, 3 * kSecondNs}},
@@ -107,8 +118,8 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
 TEST(TakeoverPlan, BackoffRisesWithEachDisplacementAndExpires) {
   EXPECT_EQ(raise_backoff_level({}, kSilence), 1U);
   EXPECT_EQ(raise_backoff_level({1, kSecondNs}, kSilence), 2U);
-  EXPECT_EQ(raise_backoff_level({}, kLag), 3U);
-  EXPECT_EQ(raise_backoff_level({5, 70 * kSecondNs}, kLag), 5U);
+  EXPECT_EQ(raise_backoff_level({}, kDeficit), 3U);
+  EXPECT_EQ(raise_backoff_level({5, 70 * kSecondNs}, kDeficit), 5U);
   EXPECT_EQ(raise_backoff_level({5, 75 * kSecondNs}, kSilence), 1U);
 }
 

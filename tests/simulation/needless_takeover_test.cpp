@@ -2,7 +2,6 @@
 
 #include "simulation/failover_fixture.hpp"
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -45,7 +44,7 @@ TEST_F(QuietUnicastMarket, HasNoTakeoverWithoutAFault) {
   world_.quiet_market_end_ns = kNeverNs;
   world_.run_for(10 * kSecondNs);
   ASSERT_EQ(world_.readers.back()->get_gap_count(), 0U);
-  test_support::expect_failure("quiet-unicast-takeovers", [&] { EXPECT_EQ(get_total(Counter::kTakeovers), 1U); });
+  EXPECT_EQ(get_total(Counter::kTakeovers), 1U);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "protocol/failover/election.hpp"
 
 #include <array>
+#include <tuple>
 
 namespace furlong {
 namespace {
@@ -9,7 +10,7 @@ namespace {
 constexpr std::int64_t kRestartFactor = 2;     // Lets a standby that has followed the stream go first.
 constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
 constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
-constexpr std::int64_t kPreemptionFactor = 6;  // Lets the hosts of a running publisher recover first.
+constexpr std::int64_t kDeficitFactor = 5;     // Lets the hosts of a running publisher recover first.
 
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
 constexpr std::array<std::int64_t, 6> kBackoffNs{
@@ -21,6 +22,10 @@ constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
 
 }  // namespace
+
+std::int64_t get_deficit_limit_ns(const ClusterConfig& config, const StreamHealth& stream) noexcept {
+  return (stream.is_feed_late ? 1 : kDeficitFactor) * get_election_timeout_ns(config) + 2 * stream.tolerance_ns;
+}
 
 std::uint32_t get_backoff_level(const Backoff& backoff) noexcept {
   return backoff.elapsed_ns < kBackoffNs[backoff.level] + kBackoffMemoryNs ? backoff.level : 0;
@@ -39,17 +44,19 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
                                     : !candidate.is_first_publisher ? kStartFactor
                                     : stream.has_epoch              ? kRestartFactor
                                                                     : 0;
-  // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
-  std::int64_t silence_unit_ns = timeout_ns;
+  // A takeover that costs a snapshot also waits for the repairs that would make it a continuation.
+  std::int64_t unit_ns = timeout_ns;
+  std::int64_t tolerance_ns =
+      stream.is_ahead && stream.has_advanced && !candidate.can_continue ? kMaxToleranceNs : stream.tolerance_ns;
   if (candidate.can_continue && is_complete && stream.has_advanced && !stream.is_bypassed) {
+    // A displaced publisher that still runs shows that stalls exceed takeover_timeout on these machines.
     const bool has_stalls = std::min(backoff.elapsed_ns, stream.steady_ns) < kStallMemoryNs;
-    const std::uint32_t stall_level = std::min(level, !has_stalls ? 0 : candidate.is_backlog_full ? 1 : level);
-    silence_unit_ns = std::min(config.takeover_timeout_ns << 2 * stall_level, timeout_ns);
+    unit_ns = std::min(config.takeover_timeout_ns << 2 * (has_stalls ? level : 0), timeout_ns);
+    if (candidate.is_backlog_full) std::tie(unit_ns, tolerance_ns) = std::pair(config.takeover_timeout_ns, 0);
   }
   // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
-  const auto get_wait_ns = [&](std::int64_t factor, std::int64_t unit_ns) {
-    return factor * unit_ns + candidate.rank * unit_ns / 2 + start_factor * timeout_ns;
-  };
+  const std::int64_t silence_wait_ns =
+      std::max(loss_factor * unit_ns + start_factor * timeout_ns, tolerance_ns) + candidate.rank * unit_ns / 2;
   TakeoverPlan plan{kSilence, INT64_MAX};
   const auto consider = [&](TakeoverReason reason, std::int64_t wait_ns, std::uint32_t backoff_level) {
     const auto delay_ns = std::max<std::int64_t>({wait_ns, kBackoffNs[backoff_level] - backoff.elapsed_ns, 0});
@@ -62,26 +69,19 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   const bool is_observable = stream.has_epoch && stream.has_quorum && !candidate.has_missed_epoch;
   const bool has_stopped = candidate.is_in_epoch || (is_observable && stream.silence_ns >= timeout_ns);
   const std::uint32_t silence_level = has_stopped ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
-  const std::uint32_t preemption_level = std::max(level, cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
   if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, level > 1 ? cutoff_level : 0);
   if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);
-  consider(kSilence, get_wait_ns(loss_factor, silence_unit_ns) - stream.silence_ns, silence_level);
-  // A silent stream also lags and reaches nobody, but that is no other reason.
-  if (stream.silence_ns >= timeout_ns / 2) return plan;
-  if (is_complete) consider(kLag, get_wait_ns(1, timeout_ns) - stream.lag_ns, preemption_level);
-  if (stream.is_feed_late) {
-    consider(kStaleness, get_wait_ns(loss_factor, timeout_ns) - stream.staleness_ns, cutoff_level);
-  } else if (is_complete && stream.has_quorum) {
-    consider(kStaleness, get_wait_ns(kPreemptionFactor, timeout_ns) - stream.staleness_ns, level);
-  }
-  consider(kUndelivered, get_wait_ns(kPreemptionFactor, timeout_ns) - stream.undelivered_ns, preemption_level);
+  consider(kSilence, silence_wait_ns - stream.silence_ns, silence_level);
+  if (stream.silence_ns >= timeout_ns / 2 || !stream.has_witness) return plan;  // Only the rule for silence applies.
+  consider(kDeficit, get_deficit_limit_ns(config, stream) + candidate.rank * timeout_ns / 2 - stream.deficit_ns,
+           std::max(stream.is_feed_late ? 0 : level, cutoff_level));
   return plan;
 }
 
 // A takeover from a running publisher that was undone did not help, and another one soon would not either.
 std::uint32_t raise_backoff_level(const Backoff& backoff, TakeoverReason own_reason) noexcept {
-  const std::uint32_t min_level = own_reason > TakeoverReason::kSilence ? kLongLevel : 1;
+  const std::uint32_t min_level = own_reason == TakeoverReason::kDeficit ? kLongLevel : 1;
   return std::clamp<std::uint32_t>(get_backoff_level(backoff) + 1, min_level, kBackoffNs.size() - 1);
 }
 

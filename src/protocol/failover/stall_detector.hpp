@@ -42,15 +42,12 @@ class LagMeter {
 // Measures for how long the stream has lacked something that a standby's own feed has delivered.
 class StallDetector {
  public:
-  // A report counts if the stream has advanced. With requires_catch_up it must also have reached the position that the
-  // standby's feed had when the measurement began, which a publisher that lags does not.
-  explicit StallDetector(bool requires_catch_up) noexcept : requires_catch_up_(requires_catch_up) {}
-
-  // Returns whether the report counted.
-  bool on_progress(const StatusMessage& stream, const StandbyStatus& own) noexcept {
+  // Returns whether the report counted, which it does if the stream has advanced. With requires_catch_up it must also
+  // have reached the position that the standby's feed had when the measurement began.
+  bool on_progress(const StatusMessage& stream, const StandbyStatus& own, bool requires_catch_up = false) noexcept {
     if (stream.origin_time_ns <= newest_origin_ns_ && stream.next_sequence <= newest_sequence_) return false;
     if (is_earlier(own.feed_position, target_)) target_ = own.feed_position;  // After a reset of the feed.
-    if (requires_catch_up_ && is_earlier(stream.feed_position, target_)) return false;
+    if (requires_catch_up && is_earlier(stream.feed_position, target_)) return false;
     newest_origin_ns_ = std::max(newest_origin_ns_, stream.origin_time_ns);
     newest_sequence_ = std::max(newest_sequence_, stream.next_sequence);
     stream_position_ = stream.feed_position;
@@ -64,30 +61,30 @@ class StallDetector {
     first_arrival_ns_.reset();
     stall_ns_.reset();
   }
-  void start_epoch(const StandbyStatus& own) noexcept {
-    *this = StallDetector(requires_catch_up_);
-    restart(own);
-  }
 
-  // One heartbeat may be the one that the stream has just carried, so heartbeats count once they span min_span_ns.
-  void add_time(std::int64_t duration_ns, const StandbyStatus& own, std::int64_t min_span_ns) noexcept {
+  // One heartbeat may be the one that the stream has just carried, and a sender omits some for up to pacing_ns. So
+  // heartbeats count once they span min_span_ns more.
+  void add_time(std::int64_t duration_ns, const StandbyStatus& own, std::int64_t min_span_ns,
+                std::int64_t pacing_ns = 0) noexcept {
+    if (!first_arrival_ns_ && own.feed_arrival_ns > restart_arrival_ns_) first_arrival_ns_ = own.feed_arrival_ns;
     if (stall_ns_) {
       *stall_ns_ += duration_ns;
     } else if (own.is_feed_behind_segment) {
       restart(own);
     } else if (stream_position_ && is_earlier(*stream_position_, own.feed_position)) {
       stall_ns_ = 0;
-    } else if (!first_arrival_ns_) {
-      if (own.feed_arrival_ns > restart_arrival_ns_) first_arrival_ns_ = own.feed_arrival_ns;
-    } else if (own.feed_arrival_ns - *first_arrival_ns_ >= min_span_ns) {
+    } else if (get_span_ns(own) >= min_span_ns + pacing_ns) {
       stall_ns_ = min_span_ns;
     }
+  }
+  // Of the feed's arrivals since the restart. Unlike the stall, it is 0 for a stream that has a constant delay.
+  [[nodiscard]] std::int64_t get_span_ns(const StandbyStatus& own) const noexcept {
+    return own.feed_arrival_ns - first_arrival_ns_.value_or(own.feed_arrival_ns);
   }
   void raise_stall(std::int64_t min_stall_ns) noexcept { stall_ns_ = std::max(get_stall_ns(), min_stall_ns); }
   [[nodiscard]] std::int64_t get_stall_ns() const noexcept { return stall_ns_.value_or(0); }
 
  private:
-  bool requires_catch_up_;
   std::int64_t newest_origin_ns_ = kNoTimeNs;
   std::uint64_t newest_sequence_ = 0;
   std::optional<FeedPosition> stream_position_;

@@ -68,6 +68,10 @@ class StandbyState {
   // The first retained update that the segment lacks, if they continue it, no state is lost that way, and the sender
   // could read them all from the ring.
   [[nodiscard]] std::optional<std::uint64_t> find_continuation() const noexcept;
+  // The number of updates that the continuation would write, or 0.
+  [[nodiscard]] std::uint64_t get_backlog_size() const noexcept {
+    return retained_.get_indexes().end - find_continuation().value_or(retained_.get_indexes().end);
+  }
   [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
   // Appends the retained updates with `indexes` to the segment.
   void write_retained(const Range& indexes) noexcept;

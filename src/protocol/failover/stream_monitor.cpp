@@ -6,6 +6,7 @@ namespace {
 constexpr std::uint32_t kWitnessCount = 4;                          // In one round of probes.
 constexpr std::size_t kMaxQuorumSize = 32;                          // Limits the number of rounds in a large cluster.
 constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
+constexpr std::int64_t kDelayMarginNs = 2 * kMillisecondNs;         // The longest interval between a sender's batches.
 // Of a witness probe from a standby that has seen no epoch advance since its start.
 constexpr std::uint64_t kRestartedStandbyNonce = 1;
 
@@ -14,7 +15,10 @@ constexpr std::uint64_t kRestartedStandbyNonce = 1;
 void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   if (epoch_ == receiver_.get_epoch()) return;
   epoch_ = receiver_.get_epoch();
-  for (StallDetector* detector : {&silence_, &lag_, &undelivered_, &staleness_}) detector->start_epoch(own);
+  silence_ = {};
+  silence_.restart(own);
+  service_ = silence_;
+  deficit_ns_ = 0;
   health_.is_feed_late = false;
   min_uncarried_arrival_ns_ = INT64_MAX;
   witnesses_.reset();
@@ -69,11 +73,13 @@ void StreamMonitor::record_progress(const StatusMessage& status, const StandbySt
     // The stream has carried the feed message whose arrival here is nearest to now_ns.
     min_uncarried_arrival_ns_ = now_ns + std::max(2 * election_timeout_ns_, now_ns - own.feed_arrival_ns);
   }
-  lag_.on_progress(status, own);
-  if ((status.flags & kOriginFlag) == 0) undelivered_.on_progress(status, own);
-  // A host without live data is fresh only for a moment after each repair.
-  if (status.is_fresh == 0 || (status.flags & kIsolatedFlag) != 0 || health_.is_feed_late) return;
-  if (!staleness_.on_progress(status, own)) staleness_.restart(own);
+  // A host without live data is fresh only for a moment after each repair. A less complete standby replaces only a
+  // stream that reaches no host, or whose feed is late.
+  const bool is_complete = compare_completeness(own) != Completeness::kLess;
+  const bool is_stale = health_.is_feed_late || (is_complete && receiver_.is_synchronized() &&
+                                                 (status.is_fresh == 0 || (status.flags & kIsolatedFlag) != 0));
+  const bool is_own_fresh = own.feed_arrival_ns - own.feed_origin_ns <= context_.config.max_age_ns / 2;
+  if ((status.flags & kOriginFlag) == 0 && !(is_stale && is_own_fresh)) service_.on_progress(status, own, is_complete);
 }
 
 Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const noexcept {
@@ -105,20 +111,22 @@ bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t no
 
 void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   // Time during which this process did not run says nothing about the stream.
-  const std::int64_t elapsed_ns = std::min(now_ns - std::exchange(last_check_ns_, now_ns), election_timeout_ns_ / 5);
-  server_silence_ns_ += elapsed_ns;
-  const std::int64_t max_age_ns = context_.config.max_age_ns;
+  const std::int64_t elapsed_ns = now_ns - std::exchange(last_check_ns_, now_ns);
+  const std::int64_t running_ns = std::min(elapsed_ns, election_timeout_ns_ / 5);
+  server_silence_ns_ += running_ns;
+  const ClusterConfig& config = context_.config;
   if (own.is_feed_live) {
-    const std::int64_t timeout_ns = own.can_continue ? context_.config.takeover_timeout_ns : election_timeout_ns_;
-    silence_.add_time(std::min(elapsed_ns, timeout_ns / 5), own, timeout_ns / 2);
+    // That of the Sender's heartbeats.
+    const std::int64_t pacing_ns =
+        config.transport == TransportKind::kUnicast ? std::min(config.max_age_ns / 8, 5 * kMillisecondNs) : 0;
+    const std::int64_t timeout_ns = own.can_continue ? config.takeover_timeout_ns : election_timeout_ns_;
+    silence_.add_time(std::min(running_ns, timeout_ns / 5), own, timeout_ns / 2, pacing_ns);
     // A private session has heartbeats of its own, and its takeover costs a feed gap.
     if (own.feed_arrival_ns - own.excess_delay_ns > min_uncarried_arrival_ns_ && !own.is_feed_behind_segment &&
         !is_private_session(own.feed_position.session_id))
       silence_.raise_stall(timeout_ns / 2);
-    lag_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
-    undelivered_.add_time(elapsed_ns, own, election_timeout_ns_ / 2);
+    service_.add_time(running_ns, own, election_timeout_ns_ / 2);
   }
-  if (now_ns - own.feed_origin_ns <= max_age_ns / 2) staleness_.add_time(elapsed_ns, own, 0);
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
   health_.is_bypassed = (segment.flags & kIsolatedFlag) != 0;
@@ -127,18 +135,39 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   // slow transfer, or for a more complete stream to reach their feed position.
   const bool is_incomplete = compare_completeness(own) == Completeness::kLess;
   const bool is_stream_awaited = is_incomplete && is_earlier(stream_.feed_position, segment.feed_position);
-  const bool is_recovering = now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
-  if (!has_server() || is_stream_awaited || is_recovering) undelivered_.restart(own);
-  if (!has_server() || !(receiver_.is_synchronized() || health_.is_feed_late) || own.excess_delay_ns > max_age_ns)
-    staleness_.restart(own);
+  const bool is_entering =
+      !receiver_.is_synchronized() && now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
+  if (!has_server() || is_stream_awaited || is_entering) service_.restart(own);
+  measure_deficit(own, elapsed_ns);
+  health_.is_ahead = segment.feed_position.session_id == own.feed_position.session_id &&
+                     segment.feed_position.session_id == stream_.feed_position.session_id &&
+                     is_earlier(segment.feed_position, stream_.feed_position);
+}
+
+// The standby's own delays count twice, so of two equal publishers neither accumulates a deficit.
+void StreamMonitor::measure_deficit(const StandbyStatus& own, std::int64_t elapsed_ns) noexcept {
+  health_.tolerance_ns = std::min(2 * own_delays_.find_repeated_delay_ns(), kMaxToleranceNs);
+  const bool counts_silence = witnesses_.any() && has_server() && compare_completeness(own) != Completeness::kLess;
+  const std::int64_t delay_ns =
+      std::max(service_.get_stall_ns() - (health_.is_feed_late ? 0 : election_timeout_ns_),
+               counts_silence ? std::min(silence_.get_stall_ns(), silence_.get_span_ns(own)) : 0);
+  const std::int64_t own_delay_ns = std::max(own_delays_.get_delay_ns(), elapsed_ns);
+  const bool is_worse = own.is_feed_live && delay_ns > kDelayMarginNs + 2 * own_delay_ns;
+  counted_delay_ns_ = std::min(counted_delay_ns_, delay_ns);
+  deficit_ns_ += is_worse                        ? delay_ns - std::exchange(counted_delay_ns_, delay_ns)
+                 : own_delay_ns > kDelayMarginNs ? -2 * std::min(elapsed_ns, kSecondNs)
+                                                 : -elapsed_ns / 8;
+  deficit_ns_ = std::clamp<std::int64_t>(deficit_ns_, 0,
+                                         2 * get_deficit_limit_ns(context_.config, health_) + election_timeout_ns_);
+  health_.deficit_ns = is_worse ? deficit_ns_ : 0;
 }
 
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
 void StreamMonitor::probe_witnesses(const StandbyStatus& own, std::int64_t now_ns) noexcept {
   const std::int64_t silence_ns = silence_.get_stall_ns();
-  const bool is_silent = silence_ns >= context_.config.takeover_timeout_ns / 3;
-  const std::int64_t stall_ns = std::max({lag_.get_stall_ns(), undelivered_.get_stall_ns(), staleness_.get_stall_ns()});
-  if (!is_silent && stall_ns < election_timeout_ns_ / 3 && compare_completeness(own) != Completeness::kMore) {
+  const bool is_silent = silence_ns >= std::min(context_.config.takeover_timeout_ns / 3, kDelayMarginNs);
+  if (!is_silent && service_.get_stall_ns() < election_timeout_ns_ / 3 &&
+      compare_completeness(own) != Completeness::kMore) {
     witnesses_.reset();
     return;
   }
@@ -171,12 +200,9 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   const std::int64_t timeout_ns = context_.config.takeover_timeout_ns;
   const std::int64_t silence_ns = silence_.get_stall_ns();
   if (std::exchange(health_.silence_ns, silence_ns) >= timeout_ns && silence_ns < timeout_ns) stall_end_ns_ = now_ns;
-  health_.lag_ns = lag_.get_stall_ns();
-  health_.staleness_ns = staleness_.get_stall_ns();
-  health_.undelivered_ns = undelivered_.get_stall_ns();
+  health_.steady_ns = now_ns - stall_end_ns_;
   health_.handover_ns =
       can_serve_handover(own, now_ns) ? std::optional(now_ns - first_handover_request_ns_) : std::nullopt;
-  health_.steady_ns = now_ns - stall_end_ns_;
   health_.has_epoch = epoch_ != Epoch{} && stream_.header.epoch == epoch_;
   health_.are_all_restarted =
       health_.has_epoch && !health_.has_advanced && restarted_standbys_.any() &&
@@ -184,7 +210,8 @@ StreamHealth StreamMonitor::measure_health(const StandbyStatus& own, std::int64_
   const std::size_t host_count = std::ranges::count(context_.config.hosts, false, &HostConfig::is_removed);
   health_.has_quorum = has_server() && witnesses_.count() >= std::min(host_count / 2, kMaxQuorumSize);
   health_.has_witness = witnesses_.any();
-  const bool has_feed_stopped = now_ns - own.feed_arrival_ns > silence_ns / 2;
+  // When its link returns, the feed can arrive before the stream does.
+  const bool has_feed_stopped = health_.is_isolated || now_ns - own.feed_arrival_ns > silence_ns / 2;
   health_.is_isolated = silence_ns >= timeout_ns && health_.has_advanced && witnesses_.none() && has_feed_stopped;
   return health_;
 }

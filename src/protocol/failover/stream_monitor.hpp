@@ -3,6 +3,7 @@
 #include <bitset>
 #include <optional>
 
+#include "protocol/failover/delay_history.hpp"
 #include "protocol/failover/election.hpp"
 #include "protocol/failover/multicast_prober.hpp"
 #include "protocol/failover/stall_detector.hpp"
@@ -24,20 +25,23 @@ class StreamMonitor {
   // Any host's view of its segment.
   void on_status(const Message& message, const StandbyStatus& own, std::int64_t now_ns) noexcept;
   void on_probe(const Message& message) noexcept;
+  // In either role: the age of its feed at a poll that follows a message or a heartbeat.
+  void record_feed_age(std::int64_t age_ns, std::int64_t now_ns) noexcept { own_delays_.add_sample(age_ns, now_ns); }
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
-  [[nodiscard]] bool has_stated_loss() const noexcept { return has_stated_loss_; }  // The last active publisher.
-
- private:
   // Hosts need it to enter this standby's epoch.
   [[nodiscard]] bool has_server() const noexcept {
     return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;
   }
+  [[nodiscard]] bool has_stated_loss() const noexcept { return has_stated_loss_; }  // The last active publisher.
+
+ private:
   void track_epoch(const StandbyStatus& own) noexcept;
   void record_progress(const StatusMessage& status, const StandbyStatus& own, std::int64_t now_ns) noexcept;
   void measure_stalls(const StandbyStatus& own, std::int64_t now_ns) noexcept;
+  void measure_deficit(const StandbyStatus& own, std::int64_t elapsed_ns) noexcept;
   void probe_witnesses(const StandbyStatus& own, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept;
 
@@ -50,12 +54,13 @@ class StreamMonitor {
   std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its coverage.
   StreamHealth health_;
   bool has_stated_loss_ = false;
+  StallDetector silence_;  // Counts progress reported by any host.
+  // Counts only progress that is as good as this standby's would be, and not that of the active publisher's own host.
+  StallDetector service_;
+  DelayHistory own_delays_;
+  std::int64_t deficit_ns_ = 0;
+  std::int64_t counted_delay_ns_ = 0;  // The part of the stream's present delay that is in deficit_ns_.
   std::int64_t stall_end_ns_ = kNoTimeNs;
-  StallDetector silence_{false};  // Counts progress reported by any host.
-  StallDetector lag_{true};
-  // Leaves out the active publisher's host, which may be publishing to hosts that it cannot give a snapshot.
-  StallDetector undelivered_{false};
-  StallDetector staleness_{false};  // Counts only the other hosts, and only while they are fresh.
   std::int64_t last_check_ns_ = kNoTimeNs;
   // The stream has not carried a message or heartbeat that arrives after this time.
   std::int64_t min_uncarried_arrival_ns_ = INT64_MAX;

@@ -241,6 +241,11 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
       if (host_index != context_.host_index) probe_host(host_index);
     }
   }
+  // Before it is first ready, it may be replaying its feed.
+  const std::int64_t arrival_ns = admission_.get_times().arrival_ns;
+  if (std::exchange(sampled_arrival_ns_, arrival_ns) < arrival_ns && has_been_ready_ &&
+      admission_.get_excess_delay_ns() < kMaxReportedDelayNs)
+    monitor_.record_feed_age(now_ns - arrival_ns + admission_.get_excess_delay_ns(), now_ns);
   if (is_active()) return poll_active(now_ns);
   observe_segment(now_ns);
   if (admission_.get_times().arrival_ns != kNoTimeNs && !is_sole_ && !is_replay_interrupted())
@@ -375,15 +380,13 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   StreamHealth health = monitor_.measure_health(status, now_ns);
   const std::int64_t earlier_count =
       std::ranges::count_if(config.hosts | std::views::take(context_.host_index), &HostConfig::is_publisher);
-  const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
-  const std::uint64_t backlog_limit = std::min(standby_.get_max_write_count(), config.get_reorder_window_size()) / 8;
   const bool can_continue = status.can_continue && receiver_.is_synchronized();
-  const std::int64_t rank_offset =
-      can_continue || has_next_session() ? 0 : 2 * (static_cast<std::int64_t>(config.count_publishers()) - 2);
+  const std::int64_t rank_offset = (can_continue || has_next_session() ? 0 : 2 * (config.count_publishers() - 2)) +
+                                   (can_continue || monitor_.has_server() ? 0 : 1);
   const Candidate candidate{
       .completeness = monitor_.compare_completeness(status),
       .can_continue = can_continue,
-      .is_backlog_full = end_index - standby_.find_continuation().value_or(end_index) > backlog_limit,
+      .is_backlog_full = !health.is_ahead && standby_.get_backlog_size() > standby_.get_max_write_count() / 2,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
       .is_first_publisher = earlier_count == 0,
@@ -458,7 +461,11 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
   if (comparator.is_diverged() || comparator.has_other_details()) return kFeedDiffers;
   if (!standby_.is_segment_verified()) return kFeedUnverified;
   if (candidate.completeness == Completeness::kLess) return kStateIncomplete;
-  return !candidate.is_backlog_full && (status.can_continue || status.is_feed_behind_segment) ? kReady : kStreamBehind;
+  const std::uint64_t max_size =
+      std::min(standby_.get_max_write_count(), context_.config.get_reorder_window_size()) / 8;
+  return standby_.get_backlog_size() <= max_size && (status.can_continue || status.is_feed_behind_segment)
+             ? kReady
+             : kStreamBehind;
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
@@ -567,6 +574,7 @@ void PublisherCore::set_role(Role role) noexcept {
 
 void PublisherCore::set_readiness(StandbyReadiness readiness) noexcept {
   readiness_ = readiness;
+  has_been_ready_ = has_been_ready_ || is_ready();
   context_.counters[Counter::kStandbyReadiness].set(static_cast<std::uint64_t>(readiness));
   context_.counters[Counter::kIsStandbyReady].set(is_ready() && !is_active() ? 1 : 0);
 }

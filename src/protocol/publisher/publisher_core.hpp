@@ -165,6 +165,8 @@ class PublisherCore final : private FeedSink {
   bool is_holding_table_ = false;  // That hold includes the start of a session or a snapshot, so it ends with an epoch.
   std::int64_t next_maintenance_ns_ = kNoTimeNs;
   std::int64_t next_table_read_ns_ = kNoTimeNs;
+  bool has_been_ready_ = false;
+  std::int64_t sampled_arrival_ns_ = kNoTimeNs;  // The feed's, at the last poll.
   // At the last poll_active:
   FeedTimes polled_times_;
   std::uint64_t polled_call_count_ = 0;
