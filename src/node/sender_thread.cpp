@@ -18,30 +18,59 @@ constexpr std::chrono::milliseconds kSoleHostSleep(20);  // Until a reload adds 
 constexpr std::int64_t kMinShutdownNs = kMillisecondNs;
 constexpr std::int64_t kMaxShutdownNs = kSecondNs;
 
+void send_remainder(Sender& sender) noexcept {
+  const std::int64_t start_ns = get_time_ns();
+  for (std::int64_t now_ns = start_ns; now_ns - start_ns < kMaxShutdownNs; now_ns = get_time_ns()) {
+    sender.poll(now_ns);
+    if (now_ns - start_ns >= kMinShutdownNs && sender.is_drained()) return;
+  }
+}
+
+void wait_for_work(const Sender& sender, bool has_sent, const Idler& idler) noexcept {
+  if (!sender.is_active()) {
+    std::this_thread::sleep_for(kStandbySleep);
+  } else if (!has_sent) {
+    idler.wait();
+  }
+}
+
 }  // namespace
+
+SenderThread::Path::Path(const HostContext& publisher_context, DatagramSink& transport, const SegmentView& view,
+                         std::size_t path_index, PathRace* race)
+    : config(publisher_context.config),
+      context(make_host_context(config, publisher_context.get_host(), transport, publisher_context.counters)),
+      sender(context, view, path_index, config.mirror_group != 0 ? race : nullptr) {}
 
 SenderThread::SenderThread(const HostContext& publisher_context, const HostListReloader& reloader,
                            const SegmentView& view, StreamFollower& follower)
     : reloader_(reloader),
       follower_(follower),
-      config_(publisher_context.config),
       transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender,
                                      publisher_context.counters)),
-      context_(make_host_context(config_, publisher_context.get_host(), *transport_, publisher_context.counters)),
-      sender_(context_, view),
-      loop_({context_.config, *transport_, clock_, context_.counters}, sender_) {
-  if (config_.hosts.size() > 1) check_sender_affinity(context_.get_host());
+      live_(publisher_context, *transport_, view, 0, &race_),
+      mirror_(live_.config.mirror_group != 0 ? std::make_unique<Path>(publisher_context, *transport_, view, 1, &race_)
+                                             : nullptr),
+      inline_mirror_(publisher_context.get_host().mirror_cpu < 0 ? mirror_.get() : nullptr),
+      loop_({live_.config, *transport_, clock_, publisher_context.counters}, live_.sender,
+            inline_mirror_ != nullptr ? &inline_mirror_->sender : nullptr) {
+  const HostConfig& host = publisher_context.get_host();
+  if (live_.config.hosts.size() > 1) check_sender_affinity(host);
   const BlockedSignals blocked_signals;
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
-  pin_thread(publisher_context.get_host().sender_cpu, "sender_cpu", thread_.native_handle());
+  pin_thread(host.sender_cpu, "sender_cpu", thread_.native_handle());
+  if (mirror_.get() == inline_mirror_) return;
+  mirror_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_mirror(stop_token); });
+  pin_thread(host.mirror_cpu, "mirror_cpu", mirror_thread_.native_handle());
 }
 
 void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
   pthread_setname_np(pthread_self(), "furlong-sender");
-  const Idler idler(context_.get_host().idle_strategy, context_.config.idle_sleep_ns);
+  const Idler idler(live_.context.get_host().idle_strategy, live_.config.idle_sleep_ns);
   while (!stop_token.stop_requested()) {
-    reloader_.update_hosts(config_);
-    if (config_.hosts.size() == 1) [[unlikely]] {
+    reloader_.update_hosts(live_.config);
+    if (inline_mirror_ != nullptr) reloader_.update_hosts(inline_mirror_->config);
+    if (live_.config.hosts.size() == 1) [[unlikely]] {
       std::this_thread::sleep_for(kSoleHostSleep);
       continue;
     }
@@ -54,21 +83,20 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
       }
       continue;
     }
-    if (!sender_.is_active()) {
-      std::this_thread::sleep_for(kStandbySleep);
-    } else if (!has_sent) {
-      idler.wait();
-    }
+    wait_for_work(live_.sender, has_sent, idler);
   }
-  send_remainder();
+  send_remainder(live_.sender);
+  if (inline_mirror_ != nullptr) send_remainder(inline_mirror_->sender);
 }
 
-void SenderThread::send_remainder() noexcept {
-  const std::int64_t start_ns = get_time_ns();
-  for (std::int64_t now_ns = start_ns; now_ns - start_ns < kMaxShutdownNs; now_ns = get_time_ns()) {
-    sender_.poll(now_ns);
-    if (now_ns - start_ns >= kMinShutdownNs && sender_.is_drained()) return;
+void SenderThread::run_mirror(const std::stop_token& stop_token) noexcept {
+  pthread_setname_np(pthread_self(), "furlong-mirror");
+  const Idler idler(mirror_->context.get_host().idle_strategy, mirror_->config.idle_sleep_ns);
+  while (!stop_token.stop_requested()) {
+    reloader_.update_hosts(mirror_->config);
+    wait_for_work(mirror_->sender, mirror_->sender.poll(get_time_ns()), idler);
   }
+  send_remainder(mirror_->sender);
 }
 
 }  // namespace furlong

@@ -10,7 +10,8 @@
 
 namespace furlong {
 
-// Runs a publisher's Sender, or its StreamFollower. The destructor first sends what is committed, for at most a second.
+// Runs a publisher's Senders, or its StreamFollower. With a mirror_cpu, the mirror group has a second thread. The
+// destructor first sends what is committed, for at most a second.
 class SenderThread {
  public:
   // `publisher_context` is the publishing thread's. Throws std::runtime_error.
@@ -21,17 +22,29 @@ class SenderThread {
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
 
  private:
+  // One live path's state, which one thread uses. It shares no cache line with another thread's.
+  struct alignas(128) Path {
+    Path(const HostContext& publisher_context, DatagramSink& transport, const SegmentView& view, std::size_t path_index,
+         PathRace* race);
+
+    ClusterConfig config;
+    HostContext context;
+    Sender sender;
+  };
+
   void run_sender(const std::stop_token& stop_token) noexcept;
-  void send_remainder() noexcept;
+  void run_mirror(const std::stop_token& stop_token) noexcept;
 
   const HostListReloader& reloader_;
   StreamFollower& follower_;
-  ClusterConfig config_;
   std::unique_ptr<UdpTransport> transport_;
   HostClock clock_;
-  HostContext context_;
-  alignas(128) Sender sender_;  // Shares no cache line with the publishing thread's state.
+  PathRace race_;
+  Path live_;
+  std::unique_ptr<Path> mirror_;  // Null without a mirror group.
+  Path* inline_mirror_;           // mirror_, unless it has its own thread.
   SenderLoop loop_;
+  std::jthread mirror_thread_;
   std::jthread thread_;
 };
 

@@ -1,8 +1,10 @@
 """A redundant path that is down, slow or created again: real daemons on emulated hosts."""
 
+import os
 import re
 import sys
 import time
+from pathlib import Path
 
 import pytest
 
@@ -197,6 +199,20 @@ def test_publisher_without_the_interface_of_one_group_uses_the_other(cluster):
     missed_count = cluster.get_counter("gamma", "receiver", "updates_missed")
     wait_for_increase(cluster, "gamma", "receiver", "sequence", 20_000)
     assert cluster.get_counter("gamma", "receiver", "updates_missed") - missed_count < 2000
+
+
+@pytest.mark.parametrize("group", [LIVE_GROUP, MIRROR_GROUP])
+def test_each_of_two_sending_threads_delivers_the_whole_stream(cluster, group):
+    cluster.remove_standby()
+    add_mirror(cluster)
+    cluster.edit_config('name = "alpha"\n', f'name = "alpha"\nmirror_cpu = {min(os.sched_getaffinity(0))}\n')
+    drop_input(cluster, "gamma", f"ip daddr {group}")
+    publisher = start_hosts(cluster)["alpha", "publisher"]
+    assert "furlong-mirror\n" in {path.read_text() for path in Path(f"/proc/{publisher.pid}/task").glob("*/comm")}
+    missed_count = cluster.get_counter("gamma", "receiver", "updates_missed")
+    wait_for_increase(cluster, "gamma", "receiver", "sequence", 20_000)
+    assert cluster.get_counter("gamma", "receiver", "updates_missed") - missed_count < 2000
+    assert cluster.get_counter("gamma", "receiver", "duplicate_datagrams") == 0
 
 
 def test_only_the_active_publisher_sends_with_a_mirror(cluster):

@@ -101,5 +101,56 @@ TEST_F(SenderTest, SendsNoDamagedRecordAndContinuesAfterIt) {
   }
 }
 
+class MirroredSenderTest : public SenderTest {
+ protected:
+  static constexpr std::int64_t kHoldNs = 10 * kMicrosecondNs;
+
+  MirroredSenderTest() {
+    config.mirror_group = config.repair_group + 1;
+    records_only_live_data = true;
+    for (Sender* const path : {&live, &mirror}) path->poll(kStartNs);
+    batch_sizes.clear();
+  }
+
+  PathRace race;
+  Sender live{context, writer, 0, &race};
+  Sender mirror{context, writer, 1, &race};
+};
+
+TEST_F(MirroredSenderTest, SecondCopyLeavesWithTheNextUpdate) {
+  publish_trades(2, kStartNs + 1);
+  EXPECT_TRUE(live.poll(kStartNs + 1));
+  EXPECT_FALSE(mirror.poll(kStartNs + 1));
+  EXPECT_FALSE(mirror.is_drained());
+  publish_trades(3, kStartNs + 2);
+  EXPECT_TRUE(mirror.poll(kStartNs + 2));
+  EXPECT_FALSE(live.poll(kStartNs + 2));
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{2, 5}));
+}
+
+TEST_F(MirroredSenderTest, SecondCopyLeavesAloneAfterTheHoldTimeout) {
+  publish_trades(2, kStartNs + 1);
+  EXPECT_TRUE(mirror.poll(kStartNs + 1));
+  EXPECT_FALSE(live.poll(kStartNs + 1));
+  EXPECT_FALSE(live.poll(kStartNs + kHoldNs));
+  EXPECT_TRUE(live.poll(kStartNs + 1 + kHoldNs));
+  EXPECT_TRUE(live.is_drained());
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{2, 2}));
+}
+
+TEST_F(MirroredSenderTest, BlockedPathDropsABatchOnlyOnceTheOtherHasOvertakenIt) {
+  blocked_address = config.mirror_group;
+  publish_trades(2, kStartNs + 1);
+  mirror.poll(kStartNs + 1);
+  EXPECT_FALSE(mirror.is_drained());
+  publish_trades(3, kStartNs + 2);
+  live.poll(kStartNs + 2);
+  mirror.poll(kStartNs + 2);
+  blocked_address = 0;
+  publish_trades(4, kStartNs + 3);
+  mirror.poll(kStartNs + 3);
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{5, 7}));
+}
+
 }  // namespace
 }  // namespace furlong

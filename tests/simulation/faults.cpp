@@ -45,6 +45,7 @@ std::string disturb_writer(World& world, std::uint32_t host_index, std::int64_t 
   if (choice <= 2) {
     if (choice != 0) host.writer_thread.paused_until_ns = end_ns;
     if (choice != 1) host.sender_thread.paused_until_ns = end_ns;
+    if (choice != 0) host.mirror_paused_until_ns = end_ns;
     return fmt::format("pause writer={} sender={}", choice != 0, choice != 1);
   }
   if (choice == 3) {

@@ -142,9 +142,13 @@ void Host::start_writer(std::int64_t now_ns) {
                                        .is_replay = is_replay};
   publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer, options, now_ns);
   writer_thread.transport->before_receive = [this] { observe_epoch(); };
-  sender_ = std::make_unique<Sender>(start_thread(sender_thread, Port::kSender), writer);
+  const HostContext context = start_thread(sender_thread, Port::kSender);
+  race_ = config_.mirror_group != 0 ? std::make_unique<PathRace>() : nullptr;
+  sender_ = std::make_unique<Sender>(context, writer, 0, race_.get());
+  if (race_) mirror_sender_ = std::make_unique<Sender>(context, writer, 1, race_.get());
   publisher_loop_ = std::make_unique<PublisherLoop>(make_loop_context(writer_thread), *publisher_);
-  sender_loop_ = std::make_unique<SenderLoop>(make_loop_context(sender_thread), *sender_);
+  sender_loop_ = std::make_unique<SenderLoop>(make_loop_context(sender_thread), *sender_,
+                                              has_mirror_thread() ? nullptr : mirror_sender_.get());
 }
 
 void Host::step(std::int64_t true_ns) {
@@ -164,6 +168,9 @@ void Host::step(std::int64_t true_ns) {
   if (forwarder_ && true_ns >= sender_thread.paused_until_ns)
     poll_forwarder(make_loop_context(sender_thread), *forwarder_);
   if (sender_ && true_ns >= sender_thread.paused_until_ns) run_passes(*sender_loop_, kMaxSendingPassCount);
+  if (mirror_sender_ && has_mirror_thread() && true_ns >= mirror_paused_until_ns) {
+    for (int count = 0; count < kMaxSendingPassCount && mirror_sender_->poll(now_ns);) ++count;
+  }
   if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting() &&
       run_passes(*server_loop_, kMaxSendingPassCount)) {
     server_loop_->wait_for_work();
@@ -253,12 +260,14 @@ void Host::crash_writer(std::int64_t restart_ns) {
   publisher_loop_.reset();
   receiver_loop_.reset();
   sender_.reset();
+  mirror_sender_.reset();
   forwarder_.reset();
   publisher_.reset();
   receiver_.reset();
   writer_.reset();
   writer_thread = {};
   sender_thread = {};
+  mirror_paused_until_ns = 0;
   writer_start_ns_ = restart_ns;
 }
 

@@ -86,6 +86,7 @@ class Host final : public TimeSource {
   Thread writer_thread;
   Thread sender_thread;  // On a receiver's host, the one that forwards.
   Thread server_thread;
+  std::int64_t mirror_paused_until_ns = 0;  // Of the thread that a mirror_cpu adds.
   std::int64_t clock_drift_ppm = 0;
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
   bool is_feed_shared = false;
@@ -98,6 +99,7 @@ class Host final : public TimeSource {
   class Provider;
 
   // Opens the thread's transport.
+  [[nodiscard]] bool has_mirror_thread() const { return config_.hosts[index_].mirror_cpu >= 0; }
   [[nodiscard]] HostContext start_thread(Thread& thread, Port control_port);
   [[nodiscard]] LoopContext make_loop_context(const Thread& thread) const {
     return {config_, *thread.transport, *this, *counters_};
@@ -135,7 +137,9 @@ class Host final : public TimeSource {
   std::optional<SegmentWriter> writer_;
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<PublisherCore> publisher_;
+  std::unique_ptr<PathRace> race_;
   std::unique_ptr<Sender> sender_;
+  std::unique_ptr<Sender> mirror_sender_;
   std::unique_ptr<Forwarder> forwarder_;
   std::unique_ptr<SegmentProvider> server_provider_;
   std::unique_ptr<RecoveryServer> server_;

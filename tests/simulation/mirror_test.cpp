@@ -13,7 +13,7 @@ class Mirroring : public testing::Test {
   static constexpr std::uint32_t kLastHost = 4;
   static constexpr std::int64_t kForeverNs = 100 * kSecondNs;
 
-  static ClusterConfig make_config(std::int64_t max_age_ns) {
+  static ClusterConfig make_config(std::int64_t max_age_ns, int mirror_cpu) {
     ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = max_age_ns};
     config.mirror_group = config.repair_group + 1;
     config.reorder_window_updates = 4096;
@@ -22,13 +22,15 @@ class Mirroring : public testing::Test {
       config.hosts.push_back({.address = 0x0A00'0001 + index,
                               .is_publisher = index <= kStandby,
                               .is_recovery = index <= 2,
-                              .ring_slots = 8192});
+                              .ring_slots = 8192,
+                              .mirror_cpu = mirror_cpu});
     }
     return config;
   }
 
-  explicit Mirroring(FaultKinds kinds = {FaultKind::kUdpFeed}, std::int64_t max_age_ns = 3 * kMillisecondNs)
-      : world_(Random(1), make_config(max_age_ns), false, kinds) {}
+  explicit Mirroring(FaultKinds kinds = {FaultKind::kUdpFeed}, std::int64_t max_age_ns = 3 * kMillisecondNs,
+                     int mirror_cpu = -1)
+      : world_(Random(1), make_config(max_age_ns, mirror_cpu), false, kinds) {}
 
   void SetUp() override {
     world_.run_for(300 * kMillisecondNs);
@@ -74,10 +76,14 @@ class Mirroring : public testing::Test {
   Epoch first_epoch_;
 };
 
+// The paths' datagrams end at different updates, so only those of a later path consist of second copies.
 TEST_F(Mirroring, DropsSecondCopiesWithoutDecodingThem) {
+  world_.network.impair({.end_ns = kForeverNs, .port_mask = 1, .delay_ns = kMillisecondNs, .live_path_mask = 2});
+  world_.run_for(2 * kMillisecondNs);
   const std::uint64_t decoded_count = get_count(kLastHost, Counter::kDuplicateUpdates);
-  EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
-  EXPECT_GT(get_count(kLastHost, Counter::kDuplicateDatagrams), 700);
+  const std::uint64_t dropped_count = get_count(kLastHost, Counter::kDuplicateDatagrams);
+  EXPECT_TRUE(are_readers_undisturbed_for(400 * kMillisecondNs));
+  EXPECT_GT(get_count(kLastHost, Counter::kDuplicateDatagrams) - dropped_count, 700);
   EXPECT_EQ(get_count(kLastHost, Counter::kDuplicateUpdates), decoded_count);
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
@@ -168,6 +174,27 @@ TEST_F(MirroringWithALastingDifference, StandbyIsReadyOnceItsFeedHasMatchedAgain
   EXPECT_EQ(count_fresh_altered_quotes_for(100 * kMillisecondNs), 0U);
   EXPECT_TRUE(standby.is_active());
   EXPECT_EQ(world_.readers.back()->get_gap_count(), 0U);
+}
+
+class MirroringWithTwoThreads : public Mirroring {
+ protected:
+  MirroringWithTwoThreads() : Mirroring({FaultKind::kUdpFeed}, 3 * kMillisecondNs, 0) {}
+};
+
+// The longer pause lets the publisher lap the paused thread.
+TEST_F(MirroringWithTwoThreads, HidesAPauseOfEitherThread) {
+  Host& host = *world_.hosts[kPrimary];
+  for (const std::int64_t pause_ns : {10 * kMillisecondNs, kSecondNs}) {
+    for (std::int64_t* const paused_until_ns : {&host.sender_thread.paused_until_ns, &host.mirror_paused_until_ns}) {
+      const std::uint64_t first_position = host.get_stream_state().ring_position;
+      *paused_until_ns = world_.now_ns + pause_ns;
+      EXPECT_TRUE(are_readers_undisturbed_for(pause_ns));
+      EXPECT_EQ(host.get_stream_state().ring_position - first_position > 8192, pause_ns == kSecondNs);
+      EXPECT_TRUE(are_readers_undisturbed_for(30 * kMillisecondNs));
+    }
+  }
+  EXPECT_EQ(get_count(kPrimary, Counter::kSenderJumps), 0U);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 
 class MirroringOfLinkedHandlers : public Mirroring {

@@ -69,11 +69,13 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
   // Most unicast clusters get enough hosts for a rotation.
   const std::int64_t extra_count = config.transport == TransportKind::kUnicast ? 3 * random.draw(0, 2) : 0;
   const std::int64_t host_count = server_count + random.draw(1, 3) + extra_count;
+  const bool has_mirror_threads = kinds.contains(kMirror) && config.mtu == 576;  // Half of the mirrored seeds.
   for (std::int64_t index = 0; index < host_count; ++index) {
     config.hosts.push_back({.address = 0x0A00'0001 + static_cast<std::uint32_t>(index),
                             .is_publisher = index < publisher_count,
                             .is_recovery = index < server_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
+    if (has_mirror_threads) config.hosts.back().mirror_cpu = 0;
     // Otherwise the messages of an ordinary step could lap the sender.
     if (index < publisher_count && kinds.contains(kVariableMessages))
       config.hosts.back().ring_slots = std::max<std::uint64_t>(config.hosts.back().ring_slots, 64);

@@ -12,6 +12,8 @@ constexpr std::int64_t kMinRepeatIntervalNs = 25 * kMicrosecondNs;  // For each 
 constexpr std::int64_t kMaxRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kMaxRepeatedSendAgeNs = 150 * kMicrosecondNs;  // A repair would arrive first.
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
+// The longest that a second copy waits for a newer update. A host whose other path is dead waits as much longer.
+constexpr std::int64_t kMaxHoldNs = 10 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
 
 // Returns the number of leading slots that are valid plain updates from up to end_time_ns.
@@ -33,9 +35,11 @@ std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, 
 
 }  // namespace
 
-Sender::Sender(const HostContext& context, const SegmentView& view)
+Sender::Sender(const HostContext& context, const SegmentView& view, std::size_t path_index, PathRace* race)
     : context_(context),
       view_(view),
+      path_index_(path_index),
+      race_(race),
       decoder_(context.config, context.host_index, *decoder_counters_),
       encoder_(context.config) {
   destinations_.reserve(ClusterConfig::kMaxHostCount);
@@ -45,9 +49,8 @@ void Sender::select_destinations() noexcept {
   const ClusterConfig& config = context_.config;
   destinations_.clear();
   if (config.transport == TransportKind::kMulticast) {
-    for (const std::uint32_t group : {config.live_group, config.mirror_group}) {
-      if (group != 0) destinations_.push_back({config.get_endpoint(group, Port::kLive)});
-    }
+    const std::uint32_t group = path_index_ == 0 ? config.live_group : config.mirror_group;
+    destinations_.push_back({config.get_endpoint(group, Port::kLive)});
     return;
   }
   for (const HostConfig& host : config.hosts) {
@@ -90,10 +93,14 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   if (state_ && now_ns >= next_announcement_ns_) {
     if (batch_.bytes.empty()) select_destinations();  // After a reload.
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
-    context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
-    announce_to_publishers(context_, state_, {}, true);
-    if (view_.is_slot_blocked(state_->ring_position, std::exchange(announced_cursor_, view_.load_cursor())))
+    if (path_index_ == 0) {
+      context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
+      announce_to_publishers(context_, state_, {}, true);
+    }
+    if (view_.is_slot_blocked(state_->ring_position, std::exchange(announced_cursor_, view_.load_cursor())) &&
+        !is_holding_batch()) {
       state_.reset();
+    }
   }
   return has_batch;
 }
@@ -132,8 +139,8 @@ void Sender::begin_data(std::int64_t now_ns) noexcept {
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
   // The interval starts after the send call, which can take longer than it.
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
-  std::int64_t interval_ns = kMinRepeatIntervalNs * std::ssize(destinations_);
-  begin_data(now_ns);
+  std::int64_t interval_ns = kMinRepeatIntervalNs * (race_ ? 2 : std::ssize(destinations_));
+  if (!is_holding_batch()) begin_data(now_ns);
   std::int64_t end_time_ns = now_ns;
   if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
     end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
@@ -143,6 +150,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
     state_.reset();
     next_head_check_ns_ = kNoTimeNs;
   } else if (!encoder_.is_empty()) {
+    if (hold_batch(now_ns)) return;
     recent_sends_ = {send, recent_sends_.front()};
   } else if ((has_new_heartbeat_ && (now_ns >= next_heartbeat_ns_ || state_->flags != heartbeat_flags_)) ||
              now_ns >= next_repeat_ns_) {
@@ -153,14 +161,29 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
     interval_ns = 3 * repeat_interval_ns_;
   }
   if (encoder_.is_empty()) return;
+  hold_end_ns_ = kNoTimeNs;
   if (shard_sender_.is_active()) {
     next_batch_ns_ = encoder_.is_full() ? now_ns : now_ns + shard_sender_.get_batch_interval_ns();
     next_heartbeat_ns_ = now_ns + std::min(context_.config.max_age_ns / 8, kMaxRepeatIntervalNs);
   }
   batch_ = encoder_.finish_data();
-  context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
+  if (path_index_ == 0) context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
+}
+
+// A send of nothing but second copies would keep its thread from the next update for the duration of the call.
+bool Sender::hold_batch(std::int64_t now_ns) noexcept {
+  if (race_ == nullptr || race_->try_lead(state_->ring_position) || encoder_.is_full() ||
+      context_.get_host().idle_strategy != IdleStrategy::kSpin) {
+    return false;
+  }
+  if (!is_holding_batch()) hold_end_ns_ = now_ns + kMaxHoldNs;
+  return now_ns < hold_end_ns_;
+}
+
+bool Sender::is_overtaken() const noexcept {
+  return race_ != nullptr && (!state_ || race_->is_ahead_of(state_->ring_position));
 }
 
 // If a new update is waiting, starts the batch with those of up to copy_count earlier sends, and returns its origin
@@ -212,7 +235,7 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
     const SlotStatus status = view_.poll_record(state.ring_position, record);
     if (status == SlotStatus::kPending) break;
     if (status == SlotStatus::kOverwritten) [[unlikely]] {
-      context_.counters[Counter::kSenderJumps].add();
+      if (!is_overtaken()) context_.counters[Counter::kSenderJumps].add_concurrently();
       return false;
     }
     if (record.origin_time_ns > end_time_ns) {
@@ -261,12 +284,12 @@ void Sender::send_batch() noexcept {
     if (sent_size < batch_.bytes.size()) {
       const std::size_t size =
           context_.transport.send(endpoint, {batch_.bytes.subspan(sent_size), batch_.datagram_size});
-      context_.counters[Counter::kLiveBytesSent].add(size);
+      context_.counters[Counter::kLiveBytesSent].add_concurrently(size);
       sent_size += size;
     }
     complete_count += sent_size == batch_.bytes.size() ? 1 : 0;
   }
-  if (complete_count == 0 && !destinations_.empty()) return;
+  if (complete_count == 0 && !destinations_.empty() && !is_overtaken()) return;
   for (Destination& destination : destinations_) destination.sent_size = 0;
   batch_ = {};
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/batch_encoder.hpp"
+#include "protocol/delivery/path_race.hpp"
 #include "protocol/delivery/redundancy_policy.hpp"
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
@@ -18,11 +19,19 @@ namespace furlong {
 // goes into the next, so batches grow with the load and no timer delays an update. Only a rotation of forwarding hosts
 // has a minimum interval between batches.
 //
+// A mirrored stream has a Sender for each group, and a host takes each update from the earlier one. They take turns: a
+// batch that the other has already begun to send waits briefly for a newer update (journal/racing-senders.md).
+//
+// Invariant: each path carries the ring's updates in order, and omits only those that were overwritten, or that met a
+// full send buffer which another destination did not.
+//
 // Its transport and its only input is the Port::kSender socket. That gets the rotation's receipts, and clock probes
 // while no recovery server can answer them, so reading it every few hundred microseconds is enough.
 class Sender {
  public:
-  Sender(const HostContext& context, const SegmentView& view);
+  // With a mirror, path_index selects the group, and both Senders have the same `race`. Only the one of path 0 sends
+  // announcements and takes input.
+  Sender(const HostContext& context, const SegmentView& view, std::size_t path_index = 0, PathRace* race = nullptr);
 
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   // Sends at most one batch. Returns whether it did any work.
@@ -30,9 +39,11 @@ class Sender {
 
   // While false, the thread may sleep between polls.
   [[nodiscard]] bool is_active() const noexcept { return state_.has_value(); }
+  // Whether it has read updates that wait for a newer one.
+  [[nodiscard]] bool is_holding_batch() const noexcept { return hold_end_ns_ != kNoTimeNs; }
   // True if everything committed was handed to the transport.
   [[nodiscard]] bool is_drained() const noexcept {
-    return !state_ || (batch_.bytes.empty() && state_->ring_position >= view_.load_cursor());
+    return !state_ || (batch_.bytes.empty() && !is_holding_batch() && state_->ring_position >= view_.load_cursor());
   }
 
  private:
@@ -46,6 +57,8 @@ class Sender {
   void start_epoch(StreamState& state, std::int64_t now_ns) noexcept;
   void begin_data(std::int64_t now_ns) noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool hold_batch(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_overtaken() const noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
   void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
   [[nodiscard]] std::int64_t repeat_recent_updates(std::size_t copy_count, std::int64_t now_ns) noexcept;
@@ -54,6 +67,8 @@ class Sender {
 
   HostContext context_;
   SegmentView view_;
+  std::size_t path_index_;
+  PathRace* race_;  // Null without a mirror.
   // A counter has one writer, and the process's datagram counters belong to the publishing thread.
   std::unique_ptr<Counters> decoder_counters_ = std::make_unique<Counters>();
   MessageDecoder decoder_;
@@ -76,6 +91,7 @@ class Sender {
   std::uint64_t last_slot_count_ = 0;   // Of the last read_ring.
   std::uint64_t announced_cursor_ = 0;  // At the last announcement.
   bool has_new_heartbeat_ = false;
+  std::int64_t hold_end_ns_ = kNoTimeNs;  // Set while the encoder has an unfinished batch.
   std::int64_t next_batch_ns_ = kNoTimeNs;
   std::int64_t next_heartbeat_ns_ = kNoTimeNs;  // Unless the flags have changed.
   std::uint64_t heartbeat_flags_ = 0;           // Of the last heartbeat.

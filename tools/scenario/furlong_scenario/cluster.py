@@ -122,7 +122,7 @@ class Cluster:
         host = self.hosts[name]
         config = make_host_config(name, self.topology.hosts[name], host.address, host.directory)
         writer_cpus = self.placements[f"{name}/publisher"].own_cpus + self.placements[f"{name}/receiver"].own_cpus
-        config.update(zip(("writer_cpu", "sender_cpu"), writer_cpus))
+        config.update(zip(("writer_cpu", "sender_cpu", "mirror_cpu"), writer_cpus))
         config.update(zip(("recovery_cpu",), self.placements[f"{name}/recovery"].own_cpus))
         return config
 

@@ -130,6 +130,7 @@ class HostGroup(Model):
     roles: list[Literal["publisher", "recovery", "relay"]] = []
     idle: Literal["spin", "sleep"] = "spin"
     ring_slots: int | None = None
+    mirror_thread: StrictBool = False
     send_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
     receive_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
     readers: list[ReaderGroup] = []

@@ -54,7 +54,8 @@ def is_server_spinning(host_name: str, hosts: Mapping[str, HostGroup]) -> bool:
 def plan_processes(host_name: str, group: HostGroup, has_spinning_server: bool) -> list[ProcessPlan]:
     spin_count = int(group.idle == "spin")
     if "publisher" in group.roles:
-        processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", 2 * spin_count)]
+        thread_count = 3 if group.mirror_thread else 2
+        processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", thread_count * spin_count)]
     else:
         processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
     if "publisher" in group.roles or "recovery" in group.roles:
