@@ -278,6 +278,10 @@ void furlong_subscriber_request_change(FurlongSubscriber* subscriber, FurlongIns
 size_t furlong_subscriber_get_pending_change_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Returns when poll has work, or after timeout_ns.
 void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) FURLONG_NOEXCEPT;
+// The same for several subscribers of one thread. Poll each of them afterwards. It spins unless all have
+// FURLONG_WAIT_SLEEP. False if none has work after timeout_ns.
+bool furlong_wait_for_any(FurlongSubscriber* const* subscribers, size_t subscriber_count,
+                          int64_t timeout_ns) FURLONG_NOEXCEPT;
 
 // These return false on failure, and then fill `error` unless that is NULL. Removing what is not subscribed is a
 // failure. `instrument` may be NULL.

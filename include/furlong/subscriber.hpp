@@ -18,6 +18,7 @@ namespace furlong {
 
 class SegmentProvider;
 class SubscriberCore;
+class SubscriberWait;
 namespace python {
 class PythonSubscriber;
 }
@@ -37,7 +38,9 @@ struct SubscriberOptions {
   std::int64_t max_lag_ns = 0;
   bool replay_until_lapped = false;  // For recorders: ignore max_lag_ns.
   WaitStrategy wait_strategy = WaitStrategy::kSpin;
-  std::int64_t sleep_interval_ns = 0;  // For kSleep. 0: a quarter of max_age.
+  // For kSleep: the longest sleep, and the shortest time between two wake-ups for updates. 0: a quarter of max_age for
+  // the first, and the host chooses the second from its idle CPU time.
+  std::int64_t sleep_interval_ns = 0;
   ClockFunction clock = &get_time_ns;  // Replace only in simulations.
   std::vector<std::string> prefixes;   // Also subscribes to every symbol that starts with one of these.
   bool starts_empty = false;           // No symbols and no prefixes then mean no instrument, until subscribe is called.
@@ -184,6 +187,7 @@ class Subscriber {
   [[nodiscard]] std::string_view get_stale_cause() const noexcept;
 
  private:
+  friend class SubscriberWait;
   friend class python::PythonSubscriber;
   friend struct test_support::PollObserver;
 
@@ -250,6 +254,10 @@ class Subscriber {
   std::unique_ptr<SubscriberCore> core_;
   detail::PollBatch* batch_;  // Owned by core_.
 };
+
+// Subscriber::wait for several subscribers of one thread. Poll each of them afterwards. It spins unless all have
+// kSleep. False if none has work after timeout_ns.
+bool wait_for_any(std::span<Subscriber* const> subscribers, std::int64_t timeout_ns = 100 * kMillisecondNs) noexcept;
 
 template <typename Handler>
 std::size_t Subscriber::poll(Handler&& handler) {

@@ -14,6 +14,7 @@ from furlong._native import (
     __version__,
     format_price,
     get_time_ns,
+    wait_for_any,
 )
 from furlong._types import (
     Epoch,
@@ -64,4 +65,5 @@ __all__ = [
     "__version__",
     "format_price",
     "get_time_ns",
+    "wait_for_any",
 ]

@@ -1,4 +1,4 @@
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from os import PathLike
 from typing import Final, TypeVar
 
@@ -31,6 +31,7 @@ UPDATE_DTYPE: Final[np.dtype[np.void]]
 
 def format_price(price: int | None) -> str: ...
 def get_time_ns() -> int: ...
+def wait_for_any(subscribers: Iterable["Subscriber"], timeout_ns: int = ...) -> bool: ...
 
 class Update:
     @property

@@ -199,6 +199,19 @@ void declare_subscriber(py::module_& module) {
   declare_queries(type);
 }
 
+bool wait_for_subscribers(const py::iterable& subscribers, std::int64_t timeout_ns) {
+  const py::tuple references(subscribers);  // Another thread can change a list while this one waits.
+  std::vector<PythonSubscriber*> pointers;
+  for (const py::handle subscriber : references) {
+    if (!py::isinstance<PythonSubscriber>(subscriber)) {
+      throw py::type_error(std::string("subscribers must contain only Subscriber objects, not ") +
+                           Py_TYPE(subscriber.ptr())->tp_name);
+    }
+    pointers.push_back(subscriber.cast<PythonSubscriber*>());
+  }
+  return PythonSubscriber::wait_for_any(pointers, timeout_ns);
+}
+
 void declare_module(py::module_& module) {
   module.attr("__version__") = furlong_get_version();
   module.attr("NEVER_FRESH_NS") = kNeverFreshNs;
@@ -212,6 +225,8 @@ void declare_module(py::module_& module) {
   declare_change(module);
   declare_batches(module);
   declare_subscriber(module);
+  module.def("wait_for_any", &wait_for_subscribers, "subscribers"_a, "timeout_ns"_a = kDefaultTimeoutNs,
+             "Subscriber.wait for several subscribers. Returns False if none has work after timeout_ns.");
 #ifdef FURLONG_HAS_BACKTEST
   declare_backtest(module);
 #endif

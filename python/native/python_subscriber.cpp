@@ -1,6 +1,7 @@
 #include "python_subscriber.hpp"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <stdexcept>
 #include <string>
@@ -15,15 +16,22 @@ namespace {
 constexpr std::int64_t kSignalCheckIntervalNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMaxBatchCount = 1 << 20;
 
+// Sets a member of each subscriber for its lifetime.
 class ScopedFlag {
  public:
-  explicit ScopedFlag(bool& flag) noexcept : flag_(flag) { flag_ = true; }
+  ScopedFlag(std::span<PythonSubscriber* const> subscribers, bool PythonSubscriber::*flag) noexcept
+      : subscribers_(subscribers), flag_(flag) {
+    for (PythonSubscriber* const subscriber : subscribers_) subscriber->*flag_ = true;
+  }
   ScopedFlag(const ScopedFlag&) = delete;
   ScopedFlag& operator=(const ScopedFlag&) = delete;
-  ~ScopedFlag() { flag_ = false; }
+  ~ScopedFlag() {
+    for (PythonSubscriber* const subscriber : subscribers_) subscriber->*flag_ = false;
+  }
 
  private:
-  bool& flag_;
+  std::span<PythonSubscriber* const> subscribers_;
+  bool PythonSubscriber::*flag_;
 };
 
 // Without `argument`, the callback gets none.
@@ -76,7 +84,8 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
     }
   }
   check_idle();
-  const ScopedFlag busy(is_busy_);
+  const std::array subscribers{this};
+  const ScopedFlag busy(subscribers, &PythonSubscriber::is_busy_);
   if (const bool has_on_change = !callbacks.on_change.is_none(); has_on_change == callbacks.on_update.is_none()) {
     check_mode(has_on_change, has_on_change ? "on_change" : "on_update");
   }
@@ -86,11 +95,12 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   return subscriber_->poll_pending(handler);
 }
 
-void PythonSubscriber::wait(std::int64_t timeout_ns) {
-  check_idle();
-  const ScopedFlag busy(is_busy_);
-  report_expired_batch();
-  wait_until(compute_deadline_ns(timeout_ns));
+bool PythonSubscriber::wait_for_any(std::span<PythonSubscriber* const> subscribers, std::int64_t timeout_ns) {
+  const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
+  for (const PythonSubscriber* const subscriber : subscribers) subscriber->check_idle();
+  const ScopedFlag busy(subscribers, &PythonSubscriber::is_busy_);
+  for (PythonSubscriber* const subscriber : subscribers) subscriber->report_expired_batch();
+  return wait_until(subscribers, deadline_ns);
 }
 
 Batch<UpdateRow> PythonSubscriber::read_batch(std::int64_t timeout_ns, std::int64_t max_count) {
@@ -109,7 +119,8 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
     throw py::value_error("max_count=" + std::to_string(max_count) + " must be 1 to " + std::to_string(kMaxBatchCount));
   }
   check_idle();
-  const ScopedFlag busy(is_busy_);
+  const std::array subscribers{this};
+  const ScopedFlag busy(subscribers, &PythonSubscriber::is_busy_);
   const std::int64_t deadline_ns = compute_deadline_ns(timeout_ns);
   report_expired_batch();
   rows.clear();
@@ -126,7 +137,7 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
                                       [&] { return rows.empty() || subscriber_->get_epoch() == handler.epoch; });
       if (!rows.empty() || is_live_unreported_ || !is_real_time_ || get_time_ns() >= deadline_ns) break;
       // A poll also follows a timeout: only a poll records the deadline of the state that the program then acts on.
-      wait_until(deadline_ns);
+      wait_until(subscribers, deadline_ns);
     }
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
@@ -182,22 +193,24 @@ void PythonSubscriber::check_idle() const {
   if (is_busy_) throw std::runtime_error("poll, wait or read_batch is already running; a callback may only query");
 }
 
-void PythonSubscriber::wait_until(std::int64_t deadline_ns) {
-  if (!is_real_time_) return;
-  for (std::int64_t now_ns = get_time_ns(); now_ns < deadline_ns;) {
-    const std::int64_t interval_end_ns = now_ns + std::min(deadline_ns - now_ns, kSignalCheckIntervalNs);
+bool PythonSubscriber::wait_until(std::span<PythonSubscriber* const> subscribers, std::int64_t deadline_ns) {
+  std::vector<Subscriber*> instances;
+  for (const PythonSubscriber* const subscriber : subscribers) {
+    if (!subscriber->is_real_time_) return true;
+    instances.push_back(subscriber->subscriber_.get());
+  }
+  for (std::int64_t now_ns = get_time_ns(); now_ns < deadline_ns; now_ns = get_time_ns()) {
     bool has_work = false;
     {
-      const ScopedFlag waiting(is_waiting_);
+      const ScopedFlag waiting(subscribers, &PythonSubscriber::is_waiting_);
       PyThreadState* const thread_state = PyEval_SaveThread();
-      subscriber_->wait(interval_end_ns - now_ns);
-      has_work = subscriber_->has_work();
+      has_work = furlong::wait_for_any(instances, std::min(deadline_ns - now_ns, kSignalCheckIntervalNs));
       call_interpreter([&] { PyEval_RestoreThread(thread_state); });
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    if (has_work) return;
-    now_ns = get_time_ns();
+    if (has_work) return true;
   }
+  return std::ranges::any_of(instances, &Subscriber::has_work);
 }
 
 }  // namespace furlong::python

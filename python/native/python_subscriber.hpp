@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "batch.hpp"
@@ -30,7 +32,9 @@ class PythonSubscriber {
   explicit PythonSubscriber(std::shared_ptr<Subscriber> subscriber) : subscriber_(std::move(subscriber)) {}
 
   std::size_t poll(const Callbacks& callbacks);
-  void wait(std::int64_t timeout_ns);
+  void wait(std::int64_t timeout_ns) { wait_for_any(std::array{this}, timeout_ns); }
+  // False if none has work after timeout_ns.
+  static bool wait_for_any(std::span<PythonSubscriber* const> subscribers, std::int64_t timeout_ns);
   Batch<UpdateRow> read_batch(std::int64_t timeout_ns, std::int64_t max_count);
   Batch<ChangeRow> read_changes(std::int64_t timeout_ns, std::int64_t max_count);
   void close();
@@ -50,8 +54,8 @@ class PythonSubscriber {
   void report_expired_batch();
   // Raises ValueError unless the subscriber has that mode, which `feature` needs.
   void check_mode(bool is_conflating, const char* feature) const;
-  // Waits until poll has work, but at most until deadline_ns.
-  void wait_until(std::int64_t deadline_ns);
+  // Waits until a poll has work, but at most until deadline_ns. False if none has.
+  static bool wait_until(std::span<PythonSubscriber* const> subscribers, std::int64_t deadline_ns);
 
   std::shared_ptr<Subscriber> subscriber_;
   bool is_real_time_ = false;

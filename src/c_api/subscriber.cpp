@@ -270,6 +270,14 @@ void furlong_subscriber_wait(FurlongSubscriber* subscriber, int64_t timeout_ns) 
   subscriber->instance.wait(timeout_ns);
 }
 
+bool furlong_wait_for_any(FurlongSubscriber* const* subscribers, size_t subscriber_count, int64_t timeout_ns) noexcept {
+  thread_local std::vector<Subscriber*> instances;  // It allocates only when it grows.
+  instances.clear();
+  for (FurlongSubscriber* const subscriber : std::span(subscribers, subscriber_count))
+    instances.push_back(&subscriber->instance);
+  return wait_for_any(instances, timeout_ns);
+}
+
 bool furlong_delivery_is_fresh(const FurlongDelivery* delivery) noexcept {
   return Delivery{.fresh_until_ns = delivery->fresh_until_ns}.is_fresh();
 }

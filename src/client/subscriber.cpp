@@ -33,8 +33,6 @@ void Subscriber::repeat_changes(std::span<const InstrumentHandle> instruments) n
   core_->repeat_changes(instruments);
 }
 
-void Subscriber::wait(std::int64_t timeout_ns) noexcept { core_->wait(timeout_ns); }
-
 bool Subscriber::has_work() const noexcept { return core_->has_work(); }
 
 std::int64_t Subscriber::get_poll_timeout_ns() const noexcept { return core_->get_poll_timeout_ns(); }

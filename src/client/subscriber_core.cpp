@@ -1,11 +1,8 @@
 #include "client/subscriber_core.hpp"
 
 #include <algorithm>
-#include <chrono>
 #include <stdexcept>
-#include <thread>
 
-#include "core/spin.hpp"
 #include "core/stream_name.hpp"
 
 namespace furlong {
@@ -14,7 +11,6 @@ namespace {
 using detail::PollStep;
 
 constexpr std::int64_t kRecentNs = 5 * kMicrosecondNs;
-constexpr int kSpinsPerClockReading = 16;
 // With a backlog, and callbacks fast enough to finish the previous poll in kFastPollNs, a poll delivers several
 // batches. That spreads its clock readings over more updates.
 constexpr std::uint64_t kBacklogBatchesPerPoll = 4;
@@ -565,28 +561,35 @@ std::int64_t SubscriberCore::get_poll_timeout_ns() const noexcept {
   return std::clamp(batch_.max_age_ns / 4, 10 * kMicrosecondNs, 10 * kMillisecondNs);
 }
 
-void SubscriberCore::wait(std::int64_t timeout_ns) noexcept {
-  if (has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time()) return;
+bool SubscriberCore::has_known_work() const noexcept {
+  return has_undelivered_events() || (reader_.may_have_backlog() && has_new_records()) || !segment_.is_real_time();
+}
+
+bool SubscriberCore::begin_wait(std::int64_t now_ns) noexcept {
   batch_.apply_delivered_updates();
-  std::int64_t now_ns = batch_.clock();
-  if (expiry_.has_expired(now_ns)) return;
+  if (expiry_.has_expired(now_ns)) return false;
   expiry_.clear_deadline();
-  const std::int64_t deadline_ns = now_ns + std::clamp<std::int64_t>(timeout_ns, 0, kMaxAgeLimitNs);
-  while (now_ns < deadline_ns) {
-    if (options_.wait_strategy == WaitStrategy::kSleep) {
-      // Sleeping comes before the check: on a busy stream there is always a new record, and the core would never idle.
-      std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(get_poll_timeout_ns(), deadline_ns - now_ns)));
-      if (!gap_cause_) reader_.expect_backlog();
-    } else {
-      for (int spin = 0; spin < kSpinsPerClockReading; ++spin) {
-        if (has_new_records()) return;
-        pause_cpu();
-      }
-    }
-    now_ns = batch_.clock();
-    if (batch_.status == Status::kLive && segment_.is_check_due(now_ns)) check_segment(now_ns);
-    if (has_work()) return;
-  }
+  return true;
+}
+
+SleepSchedule::Sleep SubscriberCore::plan_sleep(std::int64_t now_ns) noexcept {
+  std::int64_t timeout_ns = get_poll_timeout_ns();
+  if (expiry_.is_armed())
+    timeout_ns = std::clamp(batch_.fresh_until_ns, now_ns - 1, now_ns + timeout_ns - 1) + 1 - now_ns;
+  const std::optional<SegmentView>& view = segment_.get_view();
+  if (!view) return {timeout_ns, std::nullopt};
+  return sleep_schedule_.plan_sleep(*view, reader_.get_state().next_sequence, timeout_ns, now_ns);
+}
+
+void SubscriberCore::finish_sleep(std::int64_t now_ns) noexcept {
+  if (const std::optional<SegmentView>& view = segment_.get_view())
+    sleep_schedule_.record_sleep_end(*view, reader_.get_state().next_sequence, now_ns);
+  if (!gap_cause_) reader_.expect_backlog();
+}
+
+bool SubscriberCore::check_for_work(std::int64_t now_ns) noexcept {
+  if (batch_.status == Status::kLive && segment_.is_check_due(now_ns)) check_segment(now_ns);
+  return has_work();
 }
 
 std::string SubscriberCore::describe_staleness() const {

@@ -13,6 +13,7 @@
 #include "client/instrument_table.hpp"
 #include "client/lateness_policy.hpp"
 #include "client/segment_attachment.hpp"
+#include "client/sleep_schedule.hpp"
 #include "client/snapshot_recovery.hpp"
 #include "client/stale_diagnosis.hpp"
 #include "client/status_tracker.hpp"
@@ -36,9 +37,18 @@ class SubscriberCore {
   void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
   [[nodiscard]] detail::PendingWork get_pending_work() const noexcept;
   [[nodiscard]] bool update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept;
-  void wait(std::int64_t timeout_ns) noexcept;
   [[nodiscard]] bool has_work() const noexcept;
   [[nodiscard]] std::int64_t get_poll_timeout_ns() const noexcept;
+
+  // The steps of a wait, in their order.
+  [[nodiscard]] bool has_known_work() const noexcept;
+  // The program has stopped acting on the state. False if that had expired before.
+  [[nodiscard]] bool begin_wait(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_spinning() const noexcept { return options_.wait_strategy == WaitStrategy::kSpin; }
+  [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
+  [[nodiscard]] SleepSchedule::Sleep plan_sleep(std::int64_t now_ns) noexcept;
+  void finish_sleep(std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool check_for_work(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
   [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
@@ -104,7 +114,6 @@ class SubscriberCore {
   void schedule_snapshot_event() noexcept;
   [[nodiscard]] bool prepare_change() noexcept;
   [[nodiscard]] detail::PollStep report_status() noexcept;
-  [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
   [[nodiscard]] bool has_undelivered_events() const noexcept;
   [[nodiscard]] SharedValue& get_counter(Counter counter) const noexcept { return segment_.get_counters()[counter]; }
   [[nodiscard]] detail::PollStep report_incomplete_state() noexcept;
@@ -130,6 +139,7 @@ class SubscriberCore {
   StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};
   DeliveryMetrics metrics_{batch_, segment_};
+  SleepSchedule sleep_schedule_{options_.sleep_interval_ns};
 
   Stage stage_ = Stage::kBegin;
   std::int64_t now_ns_ = 0;

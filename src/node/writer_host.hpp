@@ -7,6 +7,7 @@
 #include "node/host_list_reloader.hpp"
 #include "node/host_sockets.hpp"
 #include "node/node_context.hpp"
+#include "node/reader_waker.hpp"
 #include "protocol/loop_context.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/segment_writer.hpp"
@@ -51,6 +52,7 @@ class WriterHost {
   std::unique_ptr<UdpTransport> transport_;
   StreamState last_state_ = segment_file_.get_view().read_last_state();  // Before writer_ changes its flags.
   SegmentWriter writer_;
+  ReaderWaker waker_{writer_};
   HostContext context_;
   HostClock clock_;
   HostListReloader reloader_{config_, context_.get_host(), context_.counters};

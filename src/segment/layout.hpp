@@ -102,6 +102,8 @@ struct SegmentHeader : StoredGeometry {
   // Only the next writer loads these two.
   alignas(128) Checksummed<EpochDescription> epoch_description;
   alignas(128) ChangeLog change_log;
+  // A futex. A thread of the writer's process increments and wakes it after updates. The writer never loads it.
+  alignas(128) std::uint32_t wake_count;
 };
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
@@ -134,6 +136,7 @@ class SegmentLayout {
   [[nodiscard]] bool has_intact_geometry() const noexcept;
   // Whether this build can write the segment: its regions are those of plan_regions.
   [[nodiscard]] bool has_planned_regions() const noexcept;
+  [[nodiscard]] std::uint32_t& get_wake_count() const noexcept { return header_->wake_count; }
 
  protected:
   [[nodiscard]] const RingMemory& get_ring_memory() const noexcept { return ring_memory_; }

@@ -179,6 +179,7 @@ void SegmentWriter::commit() noexcept {
   const std::uint64_t cursor = ring_writer_.get_position();
   if (ring_writer_.get_cursor() == cursor) return;
   ring_writer_.commit();
+  if (update_signal_ != nullptr) update_signal_->report_position(state_.next_sequence);
   if (cursor >= next_checkpoint_position_) [[unlikely]] {
     advance_table(cursor);
     write_checkpoint();

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "os/progress_signal.hpp"
 #include "segment/ring/ring_writer.hpp"
 #include "segment/segment_view.hpp"
 #include "segment/state/table_writer.hpp"
@@ -75,6 +76,9 @@ class SegmentWriter : public SegmentView {
   // Commits, and rewrites whatever a snapshot reads and was damaged. Returns the number of such parts. It reads the
   // whole table.
   std::uint64_t repair_segment() noexcept;
+
+  // Each later commit reports the next sequence to `signal`, unless that is null.
+  void set_update_signal(ProgressSignal* signal) noexcept { update_signal_ = signal; }
 
   // Tells readers that the segment has no writer. It must be the last call.
   void stop() noexcept;
@@ -233,6 +237,7 @@ class SegmentWriter : public SegmentView {
   std::uint64_t table_lag_;
   std::uint64_t next_checkpoint_position_ = 0;
   bool has_table_ = false;
+  ProgressSignal* update_signal_ = nullptr;
 };
 
 }  // namespace furlong

@@ -492,6 +492,22 @@ TEST_F(StreamTest, PollsWithoutAHandler) {
   EXPECT_EQ(furlong_subscriber_poll(subscriber_, nullptr), 1);
 }
 
+TEST_F(StreamTest, WaitsForSeveralSubscribers) {
+  start_stream();
+  const FurlongSubscriberOptions options{
+      .stream = "c", .directory = directory_.c_str(), .wait_strategy = FURLONG_WAIT_SLEEP};
+  const std::array subscribers{furlong_subscriber_open(&options, nullptr), subscriber_};
+  while (furlong_wait_for_any(subscribers.data(), subscribers.size(), kTimeoutNs / 30'000)) {
+    for (FurlongSubscriber* const subscriber : subscribers) furlong_subscriber_poll(subscriber, nullptr);
+  }
+  publish_updates({make_quote(0)});
+  for (FurlongSubscriber* const subscriber : subscribers) {
+    EXPECT_TRUE(furlong_wait_for_any(subscribers.data(), subscribers.size(), kTimeoutNs));
+    EXPECT_EQ(furlong_subscriber_poll_pending(subscriber, nullptr), 1);
+  }
+  furlong_subscriber_close(subscribers[0]);
+}
+
 TEST_F(StreamTest, InvalidUpdateIsReportedAndTheOthersArePublished) {
   start_stream();
   const std::uint64_t sequence = furlong_publisher_get_sequence(publisher_);

@@ -611,6 +611,41 @@ def test_wait_with_a_long_sleep_interval_returns_on_work(publisher, tmp_path):
     assert furlong.get_time_ns() - start_ns < TIMEOUT_NS / 2
 
 
+def test_wait_for_any_releases_the_gil_and_returns_on_work(publisher, tmp_path):
+    options = {"directory": tmp_path, "sleep_interval_ns": TIMEOUT_NS, "max_age_ns": 2 * TIMEOUT_NS}
+    subscribers = [furlong.Subscriber("python", [symbol], **options) for symbol in ("BAC", "IBM")]
+    for subscriber in subscribers:
+        read_batch_until(lambda: subscriber.read_batch(0), lambda batch: batch.event is furlong.Status.LIVE)
+    while furlong.wait_for_any(subscribers, 0):
+        assert [subscriber.poll() for subscriber in subscribers] == [0, 0]
+    errors = []
+
+    def publish_during_wait():
+        while not errors:  # It runs only if the wait has released the GIL.
+            try:
+                subscribers[1].get_status()
+            except RuntimeError as error:
+                errors.append(str(error))
+        publisher.publish(make_quote(IBM_ID, 1, 2))
+
+    thread = threading.Thread(target=publish_during_wait)
+    thread.start()
+    assert furlong.wait_for_any(iter(subscribers), TIMEOUT_NS)
+    thread.join()
+    assert "another thread is waiting" in errors[0]
+    assert [subscriber.poll() for subscriber in subscribers] == [0, 1]
+
+
+def test_wait_for_any_refuses_bad_arguments(subscriber):
+    with pytest.raises(TypeError, match="only Subscriber objects, not NoneType"):
+        furlong.wait_for_any([subscriber, None])
+    with pytest.raises(ValueError, match="timeout_ns=-1"):
+        furlong.wait_for_any([subscriber], -1)
+    subscriber.close()
+    with pytest.raises(ValueError, match="closed"):
+        furlong.wait_for_any([subscriber])
+
+
 def test_start_after_delivers_the_missed_updates_before_the_snapshot(publisher, subscriber, build_directory, tmp_path):
     last_trade = make_trade(IBM_ID, 7, 30)
     publisher.publish(last_trade)  # Restating another one would invalidate the volume.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace furlong {
+
+// Measures the idle time of the CPUs that the calling thread may use. Time that a hypervisor took is not idle.
+class IdleCpuMeter {
+ public:
+  // Since the previous call, from 0 to 1. Empty at the first call, and if /proc/stat cannot be read. The kernel counts
+  // in steps of 10 ms.
+  [[nodiscard]] std::optional<double> measure_idle_fraction();
+
+ private:
+  std::uint64_t idle_ticks_ = 0;
+  std::uint64_t total_ticks_ = 0;
+};
+
+}  // namespace furlong
