@@ -38,7 +38,11 @@ typedef enum FurlongUpdateKind {
   FURLONG_KIND_FIRST_USER_KIND = 16,  // Add the index of the user-defined kind.
 } FurlongUpdateKind;
 
-typedef enum FurlongUpdateFlag { FURLONG_FLAG_END_OF_EVENT = 1, FURLONG_FLAG_REFRESH = 2 } FurlongUpdateFlag;
+typedef enum FurlongUpdateFlag {
+  FURLONG_FLAG_END_OF_EVENT = 1,
+  FURLONG_FLAG_REFRESH = 2,
+  FURLONG_FLAG_REFRESH_IN_EVENT = 16,
+} FurlongUpdateFlag;
 
 typedef enum FurlongTradingStatus {
   FURLONG_TRADING_STATUS_UNSPECIFIED,

@@ -62,6 +62,7 @@ class Side(IntEnum):
 class UpdateFlag(IntFlag):
     END_OF_EVENT = 1
     REFRESH = 2
+    REFRESH_IN_EVENT = 16
 
 
 class TradingStatus(IntEnum):
