@@ -15,6 +15,7 @@ struct FeedSenderOptions {
   std::string config_path;      // The cluster's TOML file, with feed.source = "udp".
   std::string address;          // One of feed.sender_addresses. Empty: the first that this machine has.
   bool sends_refreshes = true;  // Turn it off if the updates have their own refresh cycle.
+  std::string stream;           // Its name in the file. Empty if the file has one stream.
 };
 
 // Sends the live feed to every publisher, on lines A and B. It numbers the updates, stamps the session start and the

@@ -21,6 +21,7 @@ struct PublisherOptions {
   // Under systemd or `furlong publisher --supervise`, report readiness and feed the watchdog while the program keeps
   // calling this object. Turn it off if the program calls sd_notify itself.
   bool notifies_supervisor = true;
+  std::string stream;  // Its name in the file. Empty if the file has one stream.
 };
 
 // Makes the calling program the writer of its host's segment, and one of the stream's publishers. It starts as a

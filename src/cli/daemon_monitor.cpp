@@ -15,7 +15,9 @@ namespace furlong {
 DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role,
                              std::function<void()> periodic_task)
     : progress_(config.cluster), config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
-  configure_daemon_logging(fmt::format("{} {}", get_name(role), host.name));
+  const bool names_stream = role == Role::kPublisher && config.cluster.shares_ports();
+  configure_daemon_logging(
+      fmt::format("{} {}{}", get_name(role), host.name, names_stream ? " " + config.cluster.stream : ""));
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
 
@@ -29,8 +31,10 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "furlong-monitor");
   std::unique_lock lock(mutex_);
   if (!condition_.wait(lock, stop_token, [this] { return is_ready_; })) return;
-  spdlog::info("running: stream={} address={} directory={} version={} {}", config_.cluster.stream,
-               format_address(host_.address), host_.directory, get_version(), describe_formats());
+  const bool has_one_stream = role_ == Role::kPublisher || !config_.cluster.shares_ports();
+  spdlog::info("running: {}address={} directory={} version={} {}",
+               has_one_stream ? "stream=" + config_.cluster.stream + " " : "", format_address(host_.address),
+               host_.directory, get_version(), describe_formats());
   start_exporter();
   notifier_.send_state("READY=1");
   constexpr std::int64_t kMaxPeriodNs = 100 * kMillisecondNs;

@@ -38,7 +38,7 @@ struct Finding {
 // Joins the feed's lines and listens briefly.
 [[nodiscard]] Finding check_feed(const FeedConfig& feed, const ClusterConfig& cluster, const HostConfig& host);
 
-[[nodiscard]] Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host);
+[[nodiscard]] Finding check_shared_memory(const std::vector<const Config*>& streams, const HostConfig& host);
 [[nodiscard]] Finding check_file_owner(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_huge_pages(const HostConfig& host);
 [[nodiscard]] Finding check_clock_source();

@@ -69,24 +69,31 @@ std::string format_removal_command(const std::string& directory, const std::stri
 
 }  // namespace
 
-Finding check_shared_memory(const ClusterConfig& cluster, const HostConfig& host) {
+Finding check_shared_memory(const std::vector<const Config*>& streams, const HostConfig& host) {
   const std::filesystem::path directory = find_existing_ancestor(host.directory);
   const Mount mount = find_mount(directory);
-  const std::size_t required_bytes = get_segment_size({.max_instruments = cluster.max_instruments,
-                                                       .ring_slots = host.ring_slots,
-                                                       .user_kind_count = cluster.user_kind_count});
-  std::error_code error;
-  const std::uintmax_t segment_bytes =
-      std::filesystem::file_size(get_stream_path(host.directory, cluster.stream, ".segment"), error);
-  const std::uintmax_t available_bytes = std::filesystem::space(directory).available + (error ? 0 : segment_bytes);
+  std::size_t required_bytes = 0;
+  std::uintmax_t available_bytes = std::filesystem::space(directory).available;
+  for (const Config* config : streams) {
+    const ClusterConfig& cluster = config->cluster;
+    required_bytes += get_segment_size({.max_instruments = cluster.max_instruments,
+                                        .ring_slots = find_host(cluster, host.name).ring_slots,
+                                        .user_kind_count = cluster.user_kind_count});
+    std::error_code error;
+    const std::uintmax_t segment_bytes =
+        std::filesystem::file_size(get_stream_path(host.directory, cluster.stream, ".segment"), error);
+    if (!error) available_bytes += segment_bytes;
+  }
   const std::string detail = fmt::format("directory={} filesystem={} required_bytes={} available_bytes={}",
                                          host.directory, mount.type, required_bytes, available_bytes);
   if (available_bytes < required_bytes) {
     return {kError, detail,
             fmt::format("lower ring_slots, or: mount -o remount,size=BYTES {}", quote_for_shell(mount.directory))};
   }
-  if (!cluster.segment_group.empty() && getgrnam(cluster.segment_group.c_str()) == nullptr) {
-    return {kError, fmt::format("segment_group={} does not exist", cluster.segment_group),
+  for (const Config* config : streams) {
+    const std::string& group = config->cluster.segment_group;
+    if (group.empty() || getgrnam(group.c_str()) != nullptr) continue;
+    return {kError, fmt::format("segment_group={} does not exist", group),
             "create the group, and add the daemons' user and the readers' users to it"};
   }
   return {mount.type == "tmpfs" || mount.type == "hugetlbfs" ? kOk : kWarning, detail,

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstring>
 #include <limits>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -25,6 +26,10 @@ struct EventsOptions {
   bool is_json = false;
 };
 
+struct StreamEvent : Event {
+  std::string stream;  // Empty for a recording.
+};
+
 void add_time_option(CLI::App& command, const std::string& name, std::int64_t& time_ns, const std::string& help) {
   const auto store_value = [&time_ns](const std::string& text) {
     if (const auto duration_ns = parse_duration_ns(text)) {
@@ -47,9 +52,9 @@ bool is_selected(const Event& event, const EventsOptions& options) {
           std::to_string(event.process_id) == options.reader);
 }
 
-void print_events_json(const std::vector<Event>& events) {
+void print_events_json(const std::vector<StreamEvent>& events) {
   auto document = nlohmann::ordered_json::array();
-  for (const Event& event : events) {
+  for (const StreamEvent& event : events) {
     document.push_back({{"time", format_timestamp(event.start_time_ns)},
                         {"start_time_ns", event.start_time_ns},
                         {"end_time_ns", event.end_time_ns},
@@ -61,17 +66,20 @@ void print_events_json(const std::vector<Event>& events) {
                         {"count", event.occurrence_count},
                         {"skipped_updates", event.skipped_count},
                         {"detail", event.detail}});
+    if (!event.stream.empty()) document.back()["stream"] = event.stream;
   }
   fmt::print("{}\n", document.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
 }
 
-void print_events(const std::vector<Event>& events) {
-  const auto print_row = [](const auto&... cells) {
+// A stream_width of 0 leaves out that column.
+void print_events(const std::vector<StreamEvent>& events, std::size_t stream_width) {
+  const auto print_row = [&](std::string_view stream, const auto&... cells) {
     const std::string row = fmt::format(fmt::runtime("{:<30} {:>9} {:<9} {:<16} {:<20} {:>8}  {}"), cells...);
+    if (stream_width != 0) fmt::print("{:<{}} ", stream, stream_width);
     fmt::print("{}\n", row.substr(0, row.find_last_not_of(' ') + 1));
   };
-  print_row("TIME", "DURATION", "KIND", "CAUSE", "SUBJECT", "PID", "DETAIL");
-  for (const Event& event : events) {
+  print_row("STREAM", "TIME", "DURATION", "KIND", "CAUSE", "SUBJECT", "PID", "DETAIL");
+  for (const StreamEvent& event : events) {
     std::vector<std::string> details;
     if (!event.detail.empty()) details.push_back(escape_text(event.detail));
     if (event.skipped_count != 0) details.push_back(fmt::format("skipped_updates={}", event.skipped_count));
@@ -79,26 +87,33 @@ void print_events(const std::vector<Event>& events) {
       details.push_back(fmt::format("count={} within={}", event.occurrence_count,
                                     format_duration(event.end_time_ns - event.start_time_ns)));
     }
-    print_row(format_timestamp(event.start_time_ns), event.duration_ns != 0 ? format_duration(event.duration_ns) : "-",
-              escape_text(event.kind), escape_text(event.cause), escape_text(event.subject),
+    print_row(event.stream, format_timestamp(event.start_time_ns),
+              event.duration_ns != 0 ? format_duration(event.duration_ns) : "-", escape_text(event.kind),
+              escape_text(event.cause), escape_text(event.subject),
               event.process_id != 0 ? std::to_string(event.process_id) : "-",
               fmt::format("{}", fmt::join(details, " ")));
   }
 }
 
-void run_events(EventsOptions& options) {
-  std::vector<Event> events;
+void run_events(const EventsOptions& options) {
+  std::vector<StreamEvent> events;
+  std::size_t stream_width = 0;
   if (options.recording_paths.empty()) {
-    resolve_segment_selection(options.segment);
-    events = read_event_history(open_history_for_reader(options.segment.directory, options.segment.stream));
+    const std::vector<SegmentSelection> segments = list_selected_segments(options.segment);
+    for (const SegmentSelection& segment : segments) {
+      for (Event& event : read_event_history(open_history_for_reader(segment.directory, segment.stream)))
+        events.push_back({std::move(event), segment.stream});
+      if (segments.size() > 1) stream_width = std::max({stream_width, segment.stream.size(), std::strlen("STREAM")});
+    }
+    if (segments.size() > 1) std::ranges::stable_sort(events, {}, &Event::start_time_ns);
   } else {
-    events = read_recording_events(options.recording_paths);
+    for (Event& event : read_recording_events(options.recording_paths)) events.push_back({std::move(event), ""});
   }
   std::erase_if(events, [&](const Event& event) { return !is_selected(event, options); });
   if (options.is_json) {
     print_events_json(events);
   } else {
-    print_events(events);
+    print_events(events, stream_width);
   }
 }
 
@@ -108,7 +123,7 @@ void add_events_command(CLI::App& app) {
   const auto options = std::make_shared<EventsOptions>();
   CLI::App& command =
       *app.add_subcommand("events", "List the stale periods, gaps and other events of this host or of a recording");
-  add_segment_options(command, options->segment);
+  add_segment_options(command, options->segment, "Default: all of the host");
   add_time_option(command, "--since", options->since_ns, "Only events that lasted until this time, or this long ago");
   add_time_option(command, "--until", options->until_ns, "Only events that started by this time, or this long ago");
   command.add_option("--reader", options->reader, "Leave out the other readers' events. A name or a process id");

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxMessageSize = 1500;  // About what one system call car
 
 struct FeedOptions {
   std::string config_path;
+  std::string stream;
   std::string file_path;
   std::string address;
   std::int64_t start_delay_ns = 500 * kMillisecondNs;
@@ -56,7 +57,7 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
 }
 
 void run_feed(const FeedOptions& options) {
-  Config config = load_config(options.config_path);
+  Config config = load_config(options.config_path, options.stream);
   FeedConfig& feed = config.feed;
   if (!options.file_path.empty()) feed.path = options.file_path;
   // Before the sender starts a session, which would supersede the real feed's.
@@ -67,7 +68,10 @@ void run_feed(const FeedOptions& options) {
         "the generator, such as feed.rate");
   }
   // The trace has the refresh cycle, so that each run has the same sequences, and a stale part has no refresh.
-  FeedSender sender({.config_path = options.config_path, .address = options.address, .sends_refreshes = false});
+  FeedSender sender({.config_path = options.config_path,
+                     .address = options.address,
+                     .sends_refreshes = false,
+                     .stream = options.stream});
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
   PacedSource source(make_trace(feed, config.cluster.max_instruments, use, config.cluster.max_age_ns),
                      {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});
@@ -82,6 +86,7 @@ void add_feed_command(CLI::App& app) {
   const auto options = std::make_shared<FeedOptions>();
   CLI::App& command = *app.add_subcommand("feed", "Send the generator or a file to the publishers as a live UDP feed");
   command.add_option("config", options->config_path, "The cluster's TOML file")->required();
+  command.add_option("--stream", options->stream, "Default: the file's only stream");
   command.add_option("--file", options->file_path,
                      "Replaces feed.path. Without either, [feed] needs a key of the generator");
   command.add_option("--address", options->address, "Default: the first of feed.sender_addresses that is local");

@@ -16,7 +16,15 @@ namespace {
 
 constexpr const char* kHostHelp = "The host's name in the file. Default: the only host whose address this machine has";
 
-std::string find_only_stream(const std::string& directory) {
+std::vector<std::string> list_local_hosts(const ClusterConfig& cluster) {
+  std::vector<std::string> names;
+  for (const HostConfig& host : cluster.hosts) {
+    if (find_interface(host.address)) names.push_back(host.name);
+  }
+  return names;
+}
+
+std::vector<std::string> list_streams(const std::string& directory) {
   constexpr std::string_view kPrefix = "furlong-";
   std::vector<std::string> streams;
   std::error_code error;
@@ -27,60 +35,98 @@ std::string find_only_stream(const std::string& directory) {
     }
   }
   if (error) throw std::system_error(error, "cannot read directory=" + directory);
-  if (streams.size() == 1) return streams.front();
   if (streams.empty()) {
     throw std::runtime_error(fmt::format(
         "directory={} has no segment; start the host's publisher or receiver, or pass --directory or --config",
         directory));
   }
   std::ranges::sort(streams);
-  throw std::runtime_error(fmt::format("directory={} has several streams; pass --stream with one of {}", directory,
-                                       fmt::join(streams, ", ")));
+  return streams;
 }
 
 }  // namespace
 
-void add_host_arguments(CLI::App& command, HostArguments& arguments) {
+void add_host_arguments(CLI::App& command, HostArguments& arguments, const char* stream_help) {
   command.add_option("config", arguments.config_path, "The cluster's TOML file")->required();
   command.add_option("--host", arguments.host_name, kHostHelp);
+  if (stream_help != nullptr) command.add_option("--stream", arguments.stream, stream_help);
 }
 
 const HostConfig& select_host(const ClusterConfig& cluster, const std::string& name) {
   if (!name.empty()) return find_host(cluster, name);
-  std::vector<std::string> local_names;
-  for (const HostConfig& host : cluster.hosts) {
-    if (find_interface(host.address)) local_names.push_back(host.name);
-  }
+  const std::vector<std::string> local_names = list_local_hosts(cluster);
   if (local_names.size() == 1) return find_host(cluster, local_names.front());
   throw std::runtime_error(
       local_names.empty()
-          ? fmt::format(R"(this machine has the address of no host of stream "{}"; check hosts.address)",
-                        cluster.stream)
+          ? fmt::format(R"(this machine has the address of no host of {}; check hosts.address)",
+                        cluster.stream.empty() ? cluster.path : fmt::format(R"(stream "{}")", cluster.stream))
           : fmt::format("several hosts are on this machine; pass --host with one of {}", fmt::join(local_names, ", ")));
 }
 
-void add_segment_options(CLI::App& command, SegmentSelection& selection) {
-  auto* stream = command.add_option("--stream", selection.stream, "Default: the only stream in the directory");
+const Config& select_published_stream(const ClusterFile& file, const HostArguments& arguments) {
+  if (!arguments.stream.empty() || file.streams.size() == 1) return find_stream(file, arguments.stream);
+  const ClusterConfig& cluster = file.shared.cluster;
+  std::vector<const Config*> streams;
+  if (!arguments.host_name.empty() || list_local_hosts(cluster).size() == 1)
+    streams = list_host_streams(file, select_host(cluster, arguments.host_name).name, Role::kPublisher);
+  if (streams.size() == 1) return *streams.front();
+  std::vector<std::string> names;
+  for (const Config& config : file.streams) {
+    if (streams.empty() || std::ranges::count(streams, &config) != 0) names.push_back(config.cluster.stream);
+  }
+  throw ConfigError(fmt::format("{}: pass --stream with one of {}", file.shared.path, fmt::join(names, ", ")));
+}
+
+std::vector<const Config*> select_host_streams(const ClusterFile& file, const HostConfig& host,
+                                               const HostArguments& arguments) {
+  if (!arguments.stream.empty()) {
+    const Config& config = find_stream(file, arguments.stream);
+    static_cast<void>(find_host(config.cluster, host.name));
+    return {&config};
+  }
+  std::vector<const Config*> streams = list_host_streams(file, host.name, Role::kReader);
+  if (streams.empty()) throw ConfigError(fmt::format(R"({}: host "{}" takes no stream)", file.shared.path, host.name));
+  return streams;
+}
+
+void add_segment_options(CLI::App& command, SegmentSelection& selection, const char* stream_help) {
+  command.add_option("--stream", selection.host.stream, stream_help);
   auto* directory =
       command.add_option("--directory", selection.directory, "Of the segment. Default: $FURLONG_DIRECTORY or /dev/shm");
-  auto* config = command.add_option("--config", selection.host.config_path, "Take both from the cluster's TOML file");
-  config->excludes(stream, directory);
+  auto* config = command.add_option("--config", selection.host.config_path,
+                                    "Take the streams and the directory from the cluster's TOML file");
+  config->excludes(directory);
   command.add_option("--host", selection.host.host_name, "Default: this machine's host; the last, on loopback")
       ->needs(config);
 }
 
-void resolve_segment_selection(SegmentSelection& selection) {
-  if (!selection.host.config_path.empty()) {
-    selection.cluster = load_config(selection.host.config_path).cluster;
-    selection.stream = selection.cluster.stream;
-    // Any host of a cluster on loopback has the same prices, so a reader need not name one.
-    const HostConfig& last_host = selection.cluster.hosts.back();
-    const bool uses_last_host = selection.host.host_name.empty() && is_loopback_address(last_host.address);
-    selection.directory =
-        (uses_last_host ? last_host : select_host(selection.cluster, selection.host.host_name)).directory;
+std::vector<SegmentSelection> list_selected_segments(const SegmentSelection& selection) {
+  const HostArguments& arguments = selection.host;
+  std::vector<SegmentSelection> segments;
+  if (arguments.config_path.empty()) {
+    const std::string directory = resolve_segment_directory(selection.directory);
+    for (const std::string& stream : arguments.stream.empty() ? list_streams(directory) : std::vector{arguments.stream})
+      segments.push_back({stream, directory, arguments});
+    return segments;
   }
-  selection.directory = resolve_segment_directory(selection.directory);
-  if (selection.stream.empty()) selection.stream = find_only_stream(selection.directory);
+  const ClusterFile file = load_cluster_file(arguments.config_path);
+  const ClusterConfig& cluster = (arguments.stream.empty() ? file.shared : find_stream(file, arguments.stream)).cluster;
+  // Any host of a cluster on loopback has the same prices, so a reader need not name one.
+  const bool uses_last_host = arguments.host_name.empty() && is_loopback_address(cluster.hosts.back().address);
+  const HostConfig& host = uses_last_host ? cluster.hosts.back() : select_host(cluster, arguments.host_name);
+  for (const Config* config : select_host_streams(file, host, arguments))
+    segments.push_back({config->cluster.stream, host.directory, arguments, config->cluster});
+  return segments;
+}
+
+void resolve_segment_selection(SegmentSelection& selection) {
+  const std::vector<SegmentSelection> segments = list_selected_segments(selection);
+  selection = segments.front();
+  if (segments.size() == 1) return;
+  std::vector<std::string> names;
+  std::ranges::transform(segments, std::back_inserter(names), &SegmentSelection::stream);
+  throw std::runtime_error(fmt::format("directory={} has several streams; pass --stream with one of {}",
+                                       selection.directory, fmt::join(names, ", ")));
 }
 
 }  // namespace furlong

@@ -10,8 +10,9 @@
 namespace furlong {
 namespace {
 
-void run_metrics(const Config& config, const std::string& host_name, const std::atomic<bool>& is_stop_requested) {
-  const HostConfig& host = select_host(config.cluster, host_name);
+void run_metrics(const ClusterFile& file, const HostArguments& arguments, const std::atomic<bool>& is_stop_requested) {
+  const Config& config = select_published_stream(file, arguments);
+  const HostConfig& host = select_host(config.cluster, arguments.host_name);
   start_metrics_exporter(config, host, get_writer_role(host));
   while (!is_stop_requested) std::this_thread::sleep_for(std::chrono::milliseconds(100));
 }

@@ -2,21 +2,48 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ctime>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "cli/commands.hpp"
 #include "cli/daemon_command.hpp"
 #include "cli/daemon_monitor.hpp"
 #include "cli/host_selection.hpp"
 #include "node/node.hpp"
+#include "node/stream_pool.hpp"
 
 namespace furlong {
 namespace {
 
-void run_node(Role role, const Config& config, const std::string& host_name,
+void run_stream_pool(Role role, const ClusterFile& file, const HostConfig& host,
+                     const std::atomic<bool>& is_stop_requested) {
+  const std::vector<const Config*> streams = list_host_streams(file, host.name, role);
+  if (streams.empty()) {
+    throw ConfigError(
+        fmt::format(R"({}: host "{}" {} no stream)", file.shared.path, host.name,
+                    role == Role::kRecovery ? R"(has the role "recovery" or "publisher" in)" : "receives"));
+  }
+  // The largest table bounds the time of a pass.
+  const Config& config =
+      *std::ranges::max(streams, {}, [](const Config* other) { return other->cluster.max_instruments; });
+  std::optional<StreamPool> pool;  // The monitor uses it only after report_ready, and stops first.
+  DaemonMonitor monitor(config, find_host(config.cluster, host.name), role, [&] {
+    if (pool->check_progress()) monitor.report_progress();
+  });
+  pool.emplace(file, host.name, role);
+  monitor.report_ready();
+  constexpr timespec kInterval{0, 100 * kMillisecondNs};
+  for (; !is_stop_requested; nanosleep(&kInterval, nullptr)) pool->maintain_streams();
+}
+
+void run_node(Role role, const ClusterFile& file, const HostArguments& arguments,
               const std::atomic<bool>& is_stop_requested) {
-  const HostConfig& host = select_host(config.cluster, host_name);
+  const Config& config = file.shared;
+  const HostConfig& host = select_host(config.cluster, arguments.host_name);
+  if (file.has_stream_tables()) return run_stream_pool(role, file, host, is_stop_requested);
   if (role == Role::kRecovery && !host.is_recovery) {
     throw ConfigError(fmt::format(R"({}: host "{}" does not have the role "recovery")", config.path, host.name));
   }
@@ -33,7 +60,7 @@ void run_node(Role role, const Config& config, const std::string& host_name,
 }  // namespace
 
 void add_receiver_command(CLI::App& app) {
-  add_daemon_command(app, "receiver", "Receive the stream and write this host's segment",
+  add_daemon_command(app, "receiver", "Receive this host's streams and write their segments",
                      std::bind_front(run_node, Role::kReceiver));
 }
 

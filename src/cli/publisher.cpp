@@ -10,7 +10,10 @@
 namespace furlong {
 namespace {
 
-void run_publisher(const Config& config, const std::string& host_name, const std::atomic<bool>& is_stop_requested) {
+void run_publisher(const ClusterFile& file, const HostArguments& arguments,
+                   const std::atomic<bool>& is_stop_requested) {
+  const Config& config = select_published_stream(file, arguments);
+  const std::string& host_name = arguments.host_name;
   const bool needs_selection = has_standby_host(config.cluster) && host_name.empty();
   const HostConfig& host =
       find_publisher_host(config.cluster, needs_selection ? select_host(config.cluster, "").name : host_name);

@@ -65,14 +65,22 @@ const HostConfig& select_publisher(const ClusterConfig& cluster, const std::stri
   return standby_host != nullptr ? *standby_host : find_publisher_host(cluster, select_host(cluster, name).name);
 }
 
+ClusterConfig load_cluster(const HostArguments& arguments) {
+  return select_published_stream(load_cluster_file(arguments.config_path), arguments).cluster;
+}
+
+std::string describe_publisher(const ClusterConfig& cluster, const HostConfig& host) {
+  return cluster.shares_ports() ? fmt::format("stream {}: host {}", cluster.stream, host.name) : "host " + host.name;
+}
+
 void run_handover(const ControlOptions& options) {
-  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  const ClusterConfig cluster = load_cluster(options.host);
   if (!has_standby_host(cluster)) {
     throw ConfigError(fmt::format("{}: a handover needs a second publisher host", options.host.config_path));
   }
   const HostConfig& host = select_publisher(cluster, options.host.host_name);
   if (read_publisher_counter(cluster, host, Counter::kIsActive) == 0) {
-    fmt::print("host {} is already a standby\n", host.name);
+    fmt::print("{} is already a standby\n", describe_publisher(cluster, host));
     return;
   }
   if (!send_and_await_change(cluster, host, kHandoverRequest, Counter::kIsActive, options.timeout_ns)) {
@@ -80,18 +88,19 @@ void run_handover(const ControlOptions& options) {
         R"(no standby took over within {}, and host "{}" is still active; check the standby with `furlong top`)",
         format_duration(options.timeout_ns), host.name));
   }
-  fmt::print("host {} handed over, and is now a standby\n", host.name);
+  fmt::print("{} handed over, and is now a standby\n", describe_publisher(cluster, host));
 }
 
 void run_feed_reset(const ControlOptions& options) {
-  const ClusterConfig cluster = load_config(options.host.config_path).cluster;
+  const ClusterConfig cluster = load_cluster(options.host);
   const HostConfig& host = select_publisher(cluster, options.host.host_name);
   if (!send_and_await_change(cluster, host, kFeedResetRequest, Counter::kFeedResets, options.timeout_ns)) {
     throw std::runtime_error(
         fmt::format(R"(the publisher of host "{}" did not answer within {}; it resets the feed when it runs again)",
                     host.name, format_duration(options.timeout_ns)));
   }
-  fmt::print("host {} reset the feed; every host now accepts the next session that it publishes\n", host.name);
+  fmt::print("{} reset the feed; every host now accepts the next session that it publishes\n",
+             describe_publisher(cluster, host));
 }
 
 }  // namespace
@@ -100,7 +109,7 @@ void add_handover_command(CLI::App& app) {
   const auto options = std::make_shared<ControlOptions>();
   CLI::App& command =
       *app.add_subcommand("handover", "Make the active publisher on this machine hand over to a standby");
-  add_host_arguments(command, options->host);
+  add_host_arguments(command, options->host, kPublishedStreamHelp);
   add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the standby");
   command.callback([options] { run_handover(*options); });
 }
@@ -109,7 +118,7 @@ void add_reset_feed_command(CLI::App& app) {
   const auto options = std::make_shared<ControlOptions>();
   CLI::App& command = *app.add_subcommand(
       "reset-feed", "Make every host forget its prices and feed position, after a feed conflict or a wrong session");
-  add_host_arguments(command, options->host);
+  add_host_arguments(command, options->host, kPublishedStreamHelp);
   add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the publisher");
   command.callback([options] { run_feed_reset(*options); });
 }

@@ -88,8 +88,8 @@ void run_record(RecordOptions& options) {
     throw std::runtime_error(fmt::format("{}; what was written until then can be replayed", error.what()));
   }
   const Recorder::Totals& totals = recorder.get_totals();
-  fmt::print("recorded {}: update_count={} gap_count={} snapshot_count={}\n", options.recording.path,
-             totals.update_count, totals.gap_count, totals.snapshot_count);
+  fmt::print("recorded {}: update_count={} gap_count={} snapshot_count={} stream={}\n", options.recording.path,
+             totals.update_count, totals.gap_count, totals.snapshot_count, options.segment.stream);
   if (totals.snapshot_count == 0)
     throw std::runtime_error("the recording is empty: " + subscriber.describe_staleness());
 }
@@ -105,7 +105,7 @@ void supervise_recorder(RecordOptions& options) {
                    recording.is_rotated() ? recording.rotate_interval_ns : kSupervisedRotateIntervalNs),
        "--", recording.path}};
   service.arguments.insert(service.arguments.end(), options.symbols.begin(), options.symbols.end());
-  supervise_service(std::move(service));
+  supervise_service(service);
 }
 
 }  // namespace

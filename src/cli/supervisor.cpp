@@ -175,11 +175,18 @@ void Supervisor::start_service(ServiceDefinition definition) {
   spawn_process(services_.emplace_back(Service{.definition = std::move(definition)}));
 }
 
-void Supervisor::stop_service(const std::string& name) {
+void Supervisor::replace_services(std::vector<ServiceDefinition> definitions) {
   for (Service& service : services_) {
-    if (service.definition.name != name) continue;
-    service.is_stopping = true;
-    send_signal(service, SIGINT);
+    if (service.is_stopping) continue;
+    const auto is_same = [&](const ServiceDefinition& definition) {
+      return definition.name == service.definition.name && definition.identity == service.definition.identity;
+    };
+    service.is_stopping = std::erase_if(definitions, is_same) == 0;
+    send_signal(service, service.is_stopping ? SIGINT : SIGHUP);
+  }
+  for (ServiceDefinition& definition : definitions) {
+    definition.is_start_failure_fatal = false;
+    start_service(std::move(definition));
   }
 }
 

@@ -22,6 +22,7 @@ struct ServiceDefinition {
   // Empty: this executable. Another program may be a script, so its service comprises every descendant of the
   // supervisor, which must have no other service.
   std::string program;
+  std::string identity;  // What else makes a service of the same name another one, such as its host's address.
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.
@@ -42,7 +43,9 @@ class Supervisor {
   ~Supervisor();
 
   void start_service(ServiceDefinition definition);
-  void stop_service(const std::string& name);
+  // Stops the services that `definitions` lacks, makes the others reload, and starts the new ones. None of those is
+  // fatal if it fails to start.
+  void replace_services(std::vector<ServiceDefinition> definitions);
   void reload_services() const;
   // Waits for the next event, for at most 250 ms, and handles it. Returns kStop after SIGINT, SIGTERM or, with
   // kInterrupt, the hangup of the terminal, and kReload after any other SIGHUP. Throws

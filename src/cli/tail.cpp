@@ -126,6 +126,7 @@ void run_tail(TailOptions& options) {
                          .name = "furlong tail",
                          .max_age_ns = options.max_age_ns,
                          .wait_strategy = WaitStrategy::kSleep});
+  if (options.segment.cluster.shares_ports()) fmt::print("# stream: {}\n", options.segment.stream);
   PricePrinter printer(subscriber, options);
   const std::int64_t start_ns = get_time_ns();
   std::int64_t next_print_ns = start_ns;

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "cli/commands.hpp"
 #include "node/metrics.hpp"
@@ -22,11 +23,17 @@ std::string format_target(const Config& config, const HostConfig& host, Role rol
 
 void run_targets(const std::vector<std::string>& config_paths) {
   nlohmann::json group;
+  std::set<std::string> targets;
+  const auto add_target = [&](const std::string& target) {
+    if (targets.insert(target).second) group["targets"].push_back(target);
+  };
   for (const std::string& path : config_paths) {
-    const Config config = load_config(path);
-    for (const HostConfig& host : config.cluster.hosts) {
-      group["targets"].push_back(format_target(config, host, get_writer_role(host)));
-      if (host.is_recovery) group["targets"].push_back(format_target(config, host, Role::kRecovery));
+    const ClusterFile file = load_cluster_file(path);
+    for (const Config& config : file.streams) {
+      for (const HostConfig& host : config.cluster.hosts) {
+        add_target(format_target(config, host, get_writer_role(host)));
+        if (host.is_recovery) add_target(format_target(config, host, Role::kRecovery));
+      }
     }
   }
   fmt::print("{}\n", nlohmann::json::array({group}).dump(2));

@@ -47,18 +47,24 @@ void redraw_terminal(const std::string& report) {
   fmt::print("\x1b[?7l{}\x1b[J\x1b[?7h", screen);
 }
 
-void run_top(TopOptions& options) {
-  resolve_segment_selection(options.segment);
-  const SegmentSelection& segment = options.segment;
-  if (options.is_json) {
+void print_json(const std::vector<SegmentSelection>& segments) {
+  auto document = nlohmann::ordered_json::array();
+  for (const SegmentSelection& segment : segments) {
     require_statistics_access(segment.directory, segment.stream);
-    fmt::print("{}\n", format_processes_json(read_statistics(segment.directory, segment.stream)));
-    return;
+    add_processes_json(document, segment.stream, read_statistics(segment.directory, segment.stream));
   }
-  HostSample previous = take_sample(segment);
-  if (!previous.geometry) {
-    throw std::runtime_error(fmt::format("no segment: path={}; start the host's publisher or receiver",
-                                         get_stream_path(segment.directory, segment.stream, ".segment")));
+  fmt::print("{}\n", document.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+}
+
+void run_top(const TopOptions& options) {
+  const std::vector<SegmentSelection> segments = list_selected_segments(options.segment);
+  if (options.is_json) return print_json(segments);
+  std::vector<HostSample> samples;
+  std::ranges::transform(segments, std::back_inserter(samples), take_sample);
+  if (std::ranges::none_of(samples, [](const HostSample& sample) { return sample.geometry.has_value(); })) {
+    throw std::runtime_error(
+        fmt::format("no segment: path={}; start the host's publisher or receiver",
+                    get_stream_path(segments.front().directory, segments.front().stream, ".segment")));
   }
   const std::atomic<bool>& is_stop_requested = install_stop_handler();
   const bool is_redrawn = !options.is_once && isatty(STDOUT_FILENO) != 0;
@@ -66,16 +72,20 @@ void run_top(TopOptions& options) {
     const timespec interval{options.interval_ns / kSecondNs, options.interval_ns % kSecondNs};
     nanosleep(&interval, nullptr);
     if (is_stop_requested) break;
-    HostSample current = take_sample(segment);
-    const std::string report = fmt::format("stream {}  directory {}\n{}", segment.stream, segment.directory,
-                                           format_host_report(segment.cluster, previous, current));
+    std::string report;
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      const SegmentSelection& segment = segments[index];
+      HostSample current = take_sample(segment);
+      report += fmt::format("{}stream {}  directory {}\n{}", index == 0 ? "" : "\n", segment.stream, segment.directory,
+                            format_host_report(segment.cluster, samples[index], current));
+      samples[index] = std::move(current);
+    }
     if (is_redrawn) {
       redraw_terminal(report);
     } else {
       fmt::print("{}{}", report, options.is_once ? "" : "\n");
     }
     std::fflush(stdout);
-    previous = std::move(current);
   } while (!options.is_once && !is_stop_requested);
 }
 
@@ -84,7 +94,7 @@ void run_top(TopOptions& options) {
 void add_top_command(CLI::App& app) {
   const auto options = std::make_shared<TopOptions>();
   CLI::App& command = *app.add_subcommand("top", "Show the readers and the daemons of this host");
-  add_segment_options(command, options->segment);
+  add_segment_options(command, options->segment, "Default: all of the host");
   add_duration_option(command, "--interval", options->interval_ns, "Between reports", 10 * kMillisecondNs);
   command.add_flag("--once", options->is_once, "Print one report, after one interval");
   command.add_flag("--json", options->is_json, "Print every process's counters as JSON, at once");

@@ -178,11 +178,13 @@ std::string format_host_report(const ClusterConfig& cluster, const HostSample& p
       readers, daemons);
 }
 
-std::string format_processes_json(const std::vector<ProcessStatistics>& processes) {
-  auto document = nlohmann::ordered_json::array();
+void add_processes_json(nlohmann::ordered_json& document, const std::string& stream,
+                        const std::vector<ProcessStatistics>& processes) {
   for (const ProcessStatistics& process : processes) {
-    nlohmann::ordered_json entry{
-        {"role", get_name(process.role)}, {"name", process.name}, {"process_id", process.process_id}};
+    nlohmann::ordered_json entry{{"stream", stream},
+                                 {"role", get_name(process.role)},
+                                 {"name", process.name},
+                                 {"process_id", process.process_id}};
     if (process.role == Role::kReader) {
       entry["stale_reason"] =
           get_name(diagnose_reader(*process.counters, find_writer(processes) != nullptr, get_time_ns()));
@@ -203,7 +205,6 @@ std::string format_processes_json(const std::vector<ProcessStatistics>& processe
     }
     document.push_back(std::move(entry));
   }
-  return document.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace furlong

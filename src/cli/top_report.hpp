@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 #include <vector>
@@ -22,7 +23,8 @@ struct HostSample {
 [[nodiscard]] std::string format_host_report(const ClusterConfig& cluster, const HostSample& previous,
                                              const HostSample& current);
 
-// An array with the role, name, process id and counters of each process.
-[[nodiscard]] std::string format_processes_json(const std::vector<ProcessStatistics>& processes);
+// Appends the stream, role, name, process id and counters of each process to the array `document`.
+void add_processes_json(nlohmann::ordered_json& document, const std::string& stream,
+                        const std::vector<ProcessStatistics>& processes);
 
 }  // namespace furlong

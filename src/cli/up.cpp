@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
@@ -12,7 +13,6 @@
 #include "config/config_authentication.hpp"
 #include "config/host_list.hpp"
 #include "node/logging.hpp"
-#include "node/metrics.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/address.hpp"
 
@@ -41,11 +41,6 @@ std::vector<HostConfig> select_hosts(const Config& config, const std::vector<std
   return hosts;
 }
 
-// Without a [feed] table, the writer of a publisher host is the user's feed handler.
-bool is_writer_supervised(const Config& config, const HostConfig& host) {
-  return config.has_feed_table || !host.is_publisher;
-}
-
 // Whether the configured feed is sent from this machine, by `furlong feed`.
 bool is_feed_supervised(const Config& config, const UpOptions& options) {
   return config.feed.source == FeedSourceKind::kUdp && options.host_names.empty() && !options.has_external_feed &&
@@ -53,93 +48,137 @@ bool is_feed_supervised(const Config& config, const UpOptions& options) {
          std::ranges::all_of(config.feed.sender_addresses, is_loopback_address);
 }
 
-ServiceDefinition define_daemon(const Config& config, const HostConfig& host, Role role) {
-  const std::string command(get_name(role));
-  return {command + " " + host.name, {command, "--host", host.name, "--", config.path}};
+// `stream` is null for a daemon of all streams, and `host` for the feed.
+ServiceDefinition define_service(const std::string& command, const ClusterFile& file, const HostConfig* host,
+                                 const Config* stream) {
+  ServiceDefinition service{command, {command}, command != "metrics" && command != "feed"};
+  const auto add_option = [&](const char* option, const std::string& value) {
+    service.name += " " + value;
+    service.arguments.insert(service.arguments.end(), {option, value});
+  };
+  if (host != nullptr) {
+    add_option("--host", host->name);
+    service.identity = format_address(host->address);  // A removal shifts the default addresses.
+  }
+  if (stream != nullptr && file.has_stream_tables()) add_option("--stream", stream->cluster.stream);
+  service.arguments.insert(service.arguments.end(), {"--", file.shared.path});
+  return service;
 }
 
-std::vector<ServiceDefinition> define_services(const Config& config, const HostConfig& host) {
+std::vector<ServiceDefinition> define_host_services(const ClusterFile& file, const UpOptions& options) {
   std::vector<ServiceDefinition> services;
-  if (is_writer_supervised(config, host)) {
-    services.push_back(define_daemon(config, host, get_writer_role(host)));
-  } else if (config.metrics.base_port != 0) {
-    services.push_back({"metrics " + host.name, {"metrics", "--host", host.name, "--", config.path}, false});
+  for (const HostConfig& host : select_hosts(file.shared, options.host_names)) {
+    for (const Config* config : list_host_streams(file, host.name, Role::kPublisher)) {
+      // Without a [feed] table, the writer of a publisher host is the user's feed handler.
+      if (config->has_feed_table || config->metrics.base_port != 0)
+        services.push_back(define_service(config->has_feed_table ? "publisher" : "metrics", file, &host, config));
+    }
+    for (const Role role : {Role::kReceiver, Role::kRecovery}) {
+      if (!list_host_streams(file, host.name, role).empty())
+        services.push_back(define_service(std::string(get_name(role)), file, &host, nullptr));
+    }
   }
-  if (host.is_recovery) services.push_back(define_daemon(config, host, Role::kRecovery));
   return services;
 }
 
-// Starts the daemons of the hosts that the file gained, and stops those of the ones that it lost. A host with
-// another address is both, as when a removal shifts the default addresses.
-void reload_hosts(Supervisor& supervisor, const Config& config, std::vector<HostConfig>& hosts) try {
-  const Config new_config = load_config(config.path);
-  ClusterConfig running = config.cluster;
-  running.hosts = hosts;
-  std::erase_if(running.hosts, [](const HostConfig& host) { return host.is_removed; });
-  static_cast<void>(merge_host_lists(running, new_config.cluster));  // Throws if the daemons refuse the file.
-  require_same_publishers(running, new_config.cluster);
-  const std::vector<HostConfig> new_hosts = select_hosts(new_config, {});
-  supervisor.reload_services();
-  for (HostConfig& host : hosts) {
-    const auto match = std::ranges::find(new_hosts, host.name, &HostConfig::name);
-    if (host.is_removed || (match != new_hosts.end() && match->address == host.address)) continue;
-    for (const ServiceDefinition& service : define_services(config, host)) supervisor.stop_service(service.name);
-    host.is_removed = true;
+std::vector<ServiceDefinition> define_feed_services(const ClusterFile& file, const UpOptions& options) {
+  std::vector<ServiceDefinition> services;
+  for (const Config& config : file.streams) {
+    if (is_feed_supervised(config, options)) services.push_back(define_service("feed", file, nullptr, &config));
   }
-  for (const HostConfig& host : new_hosts) {
-    if (std::ranges::any_of(hosts,
-                            [&](const HostConfig& other) { return other.name == host.name && !other.is_removed; }))
-      continue;
-    for (ServiceDefinition& service : define_services(config, host)) {
-      service.is_start_failure_fatal = false;
-      supervisor.start_service(std::move(service));
-    }
-    hosts.push_back(host);
+  return services;
+}
+
+// The file as daemons that run with `running` apply it: a remaining stream gets only its new hosts. Throws ConfigError
+// if they refuse it.
+ClusterFile reload_file(const ClusterFile& running, const UpOptions& options) {
+  ClusterFile file = load_cluster_file(running.shared.path);
+  if (file.has_stream_tables() != running.has_stream_tables())
+    throw ConfigError("the file changed between `stream` and [[streams]], which needs a restart");
+  for (Config& config : file.streams) {
+    const auto previous = std::ranges::find_if(running.streams, [&](const Config& other) {
+      return !file.has_stream_tables() || other.cluster.stream == config.cluster.stream;
+    });
+    if (previous == running.streams.end()) continue;
+    static_cast<void>(merge_host_lists(previous->cluster, config.cluster));
+    if (options.host_names.empty()) require_same_publishers(previous->cluster, config.cluster);
+    std::vector<HostConfig> hosts = config.cluster.hosts;
+    config = *previous;
+    config.cluster.set_hosts(std::move(hosts));
   }
+  return file;
+}
+
+// The directory and the stream of each segment.
+using SegmentSet = std::set<std::pair<std::string, std::string>>;
+
+void add_segments(const ClusterFile& file, const UpOptions& options, SegmentSet& segments) {
+  for (const HostConfig& host : select_hosts(file.shared, options.host_names)) {
+    for (const Config* config : list_host_streams(file, host.name, Role::kReader))
+      segments.emplace(host.directory, config->cluster.stream);
+  }
+}
+
+// Starts the daemons of the hosts and streams that the file gained, and stops those of the ones that it lost.
+void reload_cluster(Supervisor& supervisor, ClusterFile& file, const UpOptions& options, bool has_feeds) try {
+  if (!options.host_names.empty() && !file.has_stream_tables()) return supervisor.reload_services();
+  ClusterFile new_file = reload_file(file, options);
+  std::vector<ServiceDefinition> services = define_host_services(new_file, options);
+  if (has_feeds) std::ranges::move(define_feed_services(new_file, options), std::back_inserter(services));
+  supervisor.replace_services(std::move(services));
+  file = std::move(new_file);
 } catch (const ConfigError& error) {
   spdlog::error("the reload was refused: {}", error.what());
   supervisor.reload_services();  // They set has_reload_failed.
 }
 
-// Returns after a stop signal. The result says whether the cluster had started by then.
-bool supervise_cluster(const Config& config, std::vector<HostConfig>& hosts, const UpOptions& options) {
+// Returns after a stop signal, with every segment of the run. There is none if the cluster had not started by then.
+SegmentSet supervise_cluster(ClusterFile file, const UpOptions& options) {
   Supervisor supervisor(options.watchdog_timeout_ns, Supervisor::StopMode::kInterrupt);
+  const std::vector<HostConfig> hosts = select_hosts(file.shared, options.host_names);
   for (const HostConfig& host : hosts) {
-    if (!is_writer_supervised(config, host)) {
-      spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler", host.name);
+    for (const Config* config : list_host_streams(file, host.name, Role::kPublisher)) {
+      if (config->has_feed_table) continue;
+      spdlog::info("there is no [feed] table, so host {} waits for a linked feed handler: stream={}", host.name,
+                   config->cluster.stream);
     }
-    for (ServiceDefinition& service : define_services(config, host)) supervisor.start_service(std::move(service));
   }
-  const auto handle_events = [&] {
+  for (ServiceDefinition& service : define_host_services(file, options)) supervisor.start_service(std::move(service));
+  SegmentSet segments;
+  add_segments(file, options, segments);
+  const auto handle_events = [&](bool has_feeds) {
     const Supervisor::Event event = supervisor.handle_events();
-    if (event == Supervisor::Event::kReload && options.host_names.empty()) reload_hosts(supervisor, config, hosts);
-    if (event == Supervisor::Event::kReload && !options.host_names.empty()) supervisor.reload_services();
+    if (event == Supervisor::Event::kReload) {
+      reload_cluster(supervisor, file, options, has_feeds);
+      add_segments(file, options, segments);
+    }
     return event != Supervisor::Event::kStop;
   };
   while (!supervisor.is_every_daemon_ready()) {
-    if (!handle_events()) return false;
+    if (!handle_events(false)) return {};
   }
-  if (is_feed_supervised(config, options)) supervisor.start_service({"feed", {"feed", "--", config.path}, false});
-  spdlog::info("the cluster is up; see it with: furlong tail --config {} --host {}", config.path, hosts.back().name);
-  while (handle_events()) {
+  for (ServiceDefinition& service : define_feed_services(file, options)) supervisor.start_service(std::move(service));
+  spdlog::info("the cluster is up; see it with: furlong {} --config {} --host {}",
+               file.has_stream_tables() ? "top" : "tail", file.shared.path, hosts.back().name);
+  while (handle_events(true)) {
   }
   spdlog::info("stopping");
-  return true;
+  return segments;
 }
 
 void run_up(const UpOptions& options) {
   if (options.host_names.empty()) setenv(kFixedPublishersVariable, "1", 1);  // NOLINT(concurrency-mt-unsafe)
   configure_daemon_logging("up");
-  const Config config = load_config(options.config_path);
-  std::vector<HostConfig> hosts = select_hosts(config, options.host_names);
-  check_keys(config.cluster, false);
+  const ClusterFile file = load_cluster_file(options.config_path);
   std::vector<std::string> created_directories;
-  for (const HostConfig& host : hosts) {
+  for (const HostConfig& host : select_hosts(file.shared, options.host_names)) {
     if (!std::filesystem::exists(host.directory)) created_directories.push_back(host.directory);
   }
-  if (!supervise_cluster(config, hosts, options)) return;
+  check_keys(file.streams.front().cluster, false);
+  const SegmentSet segments = supervise_cluster(file, options);
+  if (segments.empty()) return;
   // Segments are memory, and files or directories of this user would keep another user from running the cluster.
-  for (const HostConfig& host : hosts) remove_unused_stream_files(host.directory, config.cluster.stream);
+  for (const auto& [directory, stream] : segments) remove_unused_stream_files(directory, stream);
   // The event histories stay, so whoever could have created a directory may use it.
   for (const std::filesystem::path directory : created_directories) {
     std::error_code error;

@@ -167,7 +167,7 @@ class FeedSender::Implementation {
 };
 
 FeedSender::FeedSender(const FeedSenderOptions& options)
-    : implementation_(std::make_unique<Implementation>(load_config(options.config_path), options)) {}
+    : implementation_(std::make_unique<Implementation>(load_config(options.config_path, options.stream), options)) {}
 FeedSender::FeedSender(FeedSender&&) noexcept = default;
 FeedSender& FeedSender::operator=(FeedSender&&) noexcept = default;
 FeedSender::~FeedSender() = default;

@@ -20,17 +20,20 @@ HostListReloader::HostListReloader(ClusterConfig config, HostConfig host, Counte
 
 void HostListReloader::reload_if_requested() {
   if (!listener_.consume_request()) return;
-  try {
-    reload_file();
-    counters_[Counter::kHasReloadFailed].set(0);
-  } catch (const ConfigError& error) {
-    counters_[Counter::kHasReloadFailed].set(1);
-    get_logger()->error("the reload was refused: {}", error.what());
-  }
+  reload_config([this] { return load_config(config_.path, config_.shares_ports() ? config_.stream : "").cluster; });
 }
 
-void HostListReloader::reload_file() {
-  const ClusterConfig reloaded = load_config(config_.path).cluster;
+bool HostListReloader::reload_config(const std::function<ClusterConfig()>& read_config) try {
+  apply_config(read_config());
+  counters_[Counter::kHasReloadFailed].set(0);
+  return true;
+} catch (const ConfigError& error) {
+  counters_[Counter::kHasReloadFailed].set(1);
+  get_logger()->error("the reload was refused: {}", error.what());
+  return false;
+}
+
+void HostListReloader::apply_config(const ClusterConfig& reloaded) {
   ClusterConfig running = config_;
   // A plain host needs only another's address, so it need not have reloaded the other's removal before it returns with
   // roles.
@@ -52,7 +55,7 @@ void HostListReloader::reload_file() {
   };
   if (!std::ranges::equal(hosts, config_.hosts, {}, get_roles, get_roles)) {
     const std::scoped_lock lock(mutex_);
-    config_.hosts.swap(hosts);
+    config_.set_hosts(std::move(hosts));
     ++version_;
   }
   counters_[Counter::kConfiguredHosts].set(reloaded.hosts.size());

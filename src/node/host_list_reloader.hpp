@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 
 #include "metrics/counters.hpp"
@@ -18,6 +19,8 @@ class HostListReloader {
 
   // On the monitor thread. Logs a refusal instead of throwing.
   void reload_if_requested();
+  // The same without a request, and with the file that read_config returns. False for a refusal.
+  bool reload_config(const std::function<ClusterConfig()>& read_config);
   [[nodiscard]] const ClusterConfig& get_config() const noexcept { return config_; }
   [[nodiscard]] const HostConfig& get_host() const noexcept { return host_; }
 
@@ -28,13 +31,13 @@ class HostListReloader {
     if (version_.load(std::memory_order_relaxed) == config.host_list_version) [[likely]]
       return false;
     const std::scoped_lock lock(mutex_);
-    config.hosts = config_.hosts;
+    config.set_hosts(config_.hosts);
     config.host_list_version = version_;
     return true;
   }
 
  private:
-  void reload_file();
+  void apply_config(const ClusterConfig& reloaded);
 
   ClusterConfig config_;
   HostConfig host_;

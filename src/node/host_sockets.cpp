@@ -76,6 +76,56 @@ std::unique_ptr<UdpSocket> open_socket(SocketOptions options, PathCounters* path
   return socket;
 }
 
+// By channel.
+using SocketList = std::vector<std::unique_ptr<UdpSocket>>;
+
+void set_socket(SocketList& sockets, Channel channel, std::unique_ptr<UdpSocket> socket) {
+  const auto index = static_cast<std::size_t>(channel);
+  sockets.resize(std::max(sockets.size(), index + 1));
+  sockets[index] = std::move(socket);
+}
+
+void add_unicast_sockets(const ClusterConfig& config, const HostConfig& host, Port control_port, SocketList& sockets,
+                         PathCounters* path = nullptr) {
+  set_socket(sockets, Channel::kControl,
+             open_socket(make_socket_options(config, host, host.address, control_port), path));
+  if (control_port == Port::kWriter && config.transport == TransportKind::kUnicast)
+    set_socket(sockets, Channel::kLive, open_socket(make_socket_options(config, host, host.address, Port::kLive)));
+  if (control_port == Port::kWriter || control_port == Port::kRecovery) {
+    get_logger()->info("UDP offloads: segmentation={} coalescing={}", get_offloads().has_segmentation,
+                       get_offloads().has_coalescing);
+  }
+}
+
+// Also adds the paths of the thread to `counters`, and checks its routes.
+void add_group_sockets(const ClusterConfig& config, const HostConfig& host, Port control_port, Counters& counters,
+                       SocketList& sockets) {
+  const bool is_multicast = config.transport == TransportKind::kMulticast;
+  if (is_multicast && (control_port == Port::kWriter || control_port == Port::kRecovery)) {
+    set_socket(sockets, Channel::kRepair,
+               open_socket(make_socket_options(config, host, config.repair_group, Port::kRepair)));
+  }
+  if (control_port == Port::kWriter) {
+    const std::vector<std::uint32_t> groups = config.get_live_groups();
+    for (std::size_t index = 0; is_multicast && index < groups.size(); ++index) {
+      set_socket(sockets, get_live_channel(index),
+                 open_socket(make_socket_options(config, host, groups[index], Port::kLive),
+                             &add_path(counters, PathKind::kReceivedGroup, index)));
+    }
+    add_server_paths(config, host, counters);
+  }
+  if (sends_bulk_data(control_port)) check_routes(config, host, control_port);
+}
+
+ChannelSockets make_channel_sockets(SocketList sockets) {
+  ChannelSockets result;
+  for (std::size_t index = 0; index < sockets.size(); ++index) {
+    if (sockets[index]) result.descriptors[static_cast<Channel>(index)] = sockets[index]->get_descriptor();
+  }
+  result.transport = std::make_unique<UdpTransport>(std::move(sockets));
+  return result;
+}
+
 }  // namespace
 
 SocketOptions make_socket_options(const ClusterConfig& config, const HostConfig& host, std::uint32_t local_address,
@@ -116,37 +166,34 @@ void add_server_paths(const ClusterConfig& config, const HostConfig& host, Count
 
 std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                   Port control_port, Counters& counters) {
-  const bool is_multicast = config.transport == TransportKind::kMulticast;
-  const auto make_options = [&](std::uint32_t local_address, Port port) {
-    return make_socket_options(config, host, local_address, port);
-  };
-  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  SocketList sockets;
   std::vector<UdpTransport::GroupRoute> routes;
   if (control_port == Port::kSender && config.mirror_group != 0) {
     const auto add_sent_group = [&](std::size_t index) { return &add_path(counters, PathKind::kSentGroup, index); };
-    sockets.push_back(open_socket(make_options(host.address, Port::kSender), add_sent_group(0)));
+    add_unicast_sockets(config, host, control_port, sockets, add_sent_group(0));
     // A send buffer of its own keeps a slow mirror from holding up the live group, also on the same interface.
-    SocketOptions options = make_options(get_interface_address(config, host, config.mirror_group), Port::kSender);
+    SocketOptions options =
+        make_socket_options(config, host, get_interface_address(config, host, config.mirror_group), Port::kSender);
     options.local_endpoint = config.get_endpoint(options.host_address, Port::kMirror);
     routes.push_back({config.mirror_group, open_socket(std::move(options), add_sent_group(1))});
   } else {
-    sockets.push_back(open_socket(make_options(host.address, control_port)));
+    add_unicast_sockets(config, host, control_port, sockets);
   }
-  if (control_port == Port::kWriter || control_port == Port::kRecovery) {
-    sockets.push_back(is_multicast ? open_socket(make_options(config.repair_group, Port::kRepair)) : nullptr);
-    get_logger()->info("UDP offloads: segmentation={} coalescing={}", get_offloads().has_segmentation,
-                       get_offloads().has_coalescing);
-  }
-  if (control_port == Port::kWriter) {
-    const std::vector<std::uint32_t> addresses = is_multicast ? config.get_live_groups() : std::vector{host.address};
-    for (std::size_t index = 0; index < addresses.size(); ++index) {
-      sockets.push_back(open_socket(make_options(addresses[index], Port::kLive),
-                                    is_multicast ? &add_path(counters, PathKind::kReceivedGroup, index) : nullptr));
-    }
-    add_server_paths(config, host, counters);
-  }
-  if (sends_bulk_data(control_port)) check_routes(config, host, control_port);
+  add_group_sockets(config, host, control_port, counters, sockets);
   return std::make_unique<UdpTransport>(std::move(sockets), std::move(routes));
+}
+
+ChannelSockets open_unicast_sockets(const ClusterConfig& config, const HostConfig& host, Port control_port) {
+  SocketList sockets;
+  add_unicast_sockets(config, host, control_port, sockets);
+  return make_channel_sockets(std::move(sockets));
+}
+
+ChannelSockets open_group_sockets(const ClusterConfig& config, const HostConfig& host, Port control_port,
+                                  Counters& counters) {
+  SocketList sockets(1);
+  add_group_sockets(config, host, control_port, counters, sockets);
+  return make_channel_sockets(std::move(sockets));
 }
 
 }  // namespace furlong

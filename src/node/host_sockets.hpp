@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "protocol/cluster_config.hpp"
@@ -16,6 +17,19 @@ namespace furlong {
 // usable.
 [[nodiscard]] std::unique_ptr<UdpTransport> open_host_transport(const ClusterConfig& config, const HostConfig& host,
                                                                 Port control_port, Counters& counters);
+
+// A transport with the descriptor of each channel that it has.
+struct ChannelSockets {
+  std::unique_ptr<UdpTransport> transport;
+  std::map<Channel, int> descriptors;
+};
+
+// The two parts of open_host_transport, for a daemon with several streams: the sockets at the host's address, which
+// they share, and those of one stream's groups, which cannot send.
+[[nodiscard]] ChannelSockets open_unicast_sockets(const ClusterConfig& config, const HostConfig& host,
+                                                  Port control_port);
+[[nodiscard]] ChannelSockets open_group_sockets(const ClusterConfig& config, const HostConfig& host, Port control_port,
+                                                Counters& counters);
 
 // Follows the interfaces, and the reloaded hosts of `config` as sources of the groups. Call it ten times a second.
 void maintain_host_transport(const ClusterConfig& config, UdpTransport& transport) noexcept;

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <cstdint>
+#include <utility>
 
 #include "protocol/cluster_config.hpp"
 
@@ -28,6 +29,36 @@ class Idler {
  private:
   IdleStrategy strategy_;
   std::int64_t sleep_ns_;
+};
+
+// An Idler for a loop that can block on its sockets. With kSleep it does so while datagrams are further apart than one
+// sleep, and otherwise sleeps, so that it wakes neither without work nor for every datagram of a dense stream.
+class BlockingIdler {
+ public:
+  BlockingIdler(IdleStrategy strategy, std::int64_t sleep_ns) noexcept
+      : idler_(strategy, sleep_ns), sleep_ns_(sleep_ns), is_spinning_(strategy == IdleStrategy::kSpin) {}
+
+  // Returns has_work.
+  bool record_pass(bool has_work) noexcept {
+    should_sleep_ = should_sleep_ || (has_work && was_wait_short_);
+    return has_work;
+  }
+
+  // block() returns when a socket has a datagram or a timer is due.
+  template <typename Block>
+  void wait(Block block) noexcept {
+    if (is_spinning_ || std::exchange(should_sleep_, false)) return idler_.wait();
+    const std::int64_t start_ns = get_time_ns();
+    block();
+    should_sleep_ = was_wait_short_ = get_time_ns() - start_ns < sleep_ns_;
+  }
+
+ private:
+  Idler idler_;
+  std::int64_t sleep_ns_;
+  bool is_spinning_;
+  bool should_sleep_ = false;
+  bool was_wait_short_ = false;  // The last blocking one.
 };
 
 }  // namespace furlong

@@ -138,18 +138,20 @@ void add_stale_totals(SampleSet& samples, const Counters& counters, const Labels
   }
 }
 
-class StatisticsCollector final : public prometheus::Collectable {
+// The samples of one stream.
+class StreamCollector {
  public:
-  StatisticsCollector(const Config& config, HostConfig host, Role role)
-      : config_path_(config.path), cluster_(config.cluster), host_(std::move(host)), role_(role) {}
+  StreamCollector(ClusterConfig cluster, HostConfig host, Role role)
+      : cluster_(std::move(cluster)), host_(std::move(host)), role_(role) {}
 
-  std::vector<MetricFamily> Collect() const override {
-    const std::scoped_lock lock(mutex_);
-    reload_host_names();
-    SampleSet samples;
+  [[nodiscard]] const std::string& get_stream() const noexcept { return cluster_.stream; }
+  void set_hosts(const std::vector<HostConfig>& hosts) { cluster_.set_hosts(hosts); }
+
+  void add_samples(SampleSet& samples) {
     const std::vector<ProcessStatistics> processes = read_statistics(host_.directory, cluster_.stream);
     for (const ProcessStatistics& process : processes) {
-      if (process.role == role_ || (process.role == Role::kReader && role_ != Role::kRecovery)) {
+      const bool is_in_receiver = process.role == Role::kRecovery && !host_.is_recovery;
+      if (process.role == role_ || is_in_receiver || (process.role == Role::kReader && role_ != Role::kRecovery)) {
         add_process(samples, process, find_writer(processes) != nullptr);
       }
     }
@@ -168,21 +170,11 @@ class StatisticsCollector final : public prometheus::Collectable {
       const auto reader_count = std::ranges::count(processes, Role::kReader, &ProcessStatistics::role);
       samples.add_gauge("readers", "Readers on this host", make_labels(role_), static_cast<double>(reader_count));
     }
-    return samples.release_families();
   }
 
  private:
   [[nodiscard]] Labels make_labels(Role role) const {
     return {{"stream", cluster_.stream}, {"host", host_.name}, {"role", std::string(get_name(role))}};
-  }
-
-  void reload_host_names() const {
-    if (!reload_listener_.consume_request()) return;
-    try {
-      cluster_.hosts = load_config(config_path_).cluster.hosts;
-    } catch (const ConfigError& error) {
-      get_logger()->debug("the metrics keep their host names: {}", error.what());
-    }
   }
 
   void add_build_info(SampleSet& samples) const {
@@ -194,7 +186,7 @@ class StatisticsCollector final : public prometheus::Collectable {
   }
 
   // A host without a table does not know the status, and has no sample.
-  void add_market_status(SampleSet& samples) const {
+  void add_market_status(SampleSet& samples) {
     if (segment_file_ && !segment_file_->is_current()) segment_file_.reset();
     try {
       if (!segment_file_) segment_file_ = SegmentFile::open_for_reader(host_.directory, cluster_.stream);
@@ -246,13 +238,60 @@ class StatisticsCollector final : public prometheus::Collectable {
     }
   }
 
-  std::string config_path_;
-  mutable std::mutex mutex_;  // Guards the mutable members, because the server has several threads.
-  mutable ClusterConfig cluster_;
-  mutable ReloadListener reload_listener_;
-  mutable std::optional<SegmentFile> segment_file_;  // Stays mapped, because munmap interrupts the polling threads.
+  ClusterConfig cluster_;
+  std::optional<SegmentFile> segment_file_;  // Stays mapped, because munmap interrupts the polling threads.
   HostConfig host_;
   Role role_;
+};
+
+class StatisticsCollector final : public prometheus::Collectable {
+ public:
+  StatisticsCollector(const Config& config, const HostConfig& host, Role role)
+      : config_path_(config.path),
+        host_name_(host.name),
+        role_(role),
+        has_all_streams_(config.cluster.shares_ports() && role != Role::kPublisher) {
+    streams_.emplace_back(config.cluster, host, role);
+    if (has_all_streams_) reload_streams();
+  }
+
+  std::vector<MetricFamily> Collect() const override {
+    const std::scoped_lock lock(mutex_);
+    if (reload_listener_.consume_request()) reload_streams();
+    SampleSet samples;
+    for (StreamCollector& stream : streams_) stream.add_samples(samples);
+    return samples.release_families();
+  }
+
+ private:
+  void reload_streams() const try {
+    const ClusterFile file = load_cluster_file(config_path_);
+    if (!has_all_streams_ || !file.has_stream_tables()) {
+      if (!streams_.empty()) streams_.front().set_hosts(find_stream(file, streams_.front().get_stream()).cluster.hosts);
+      return;
+    }
+    std::list<StreamCollector> streams;
+    for (const Config* config : list_host_streams(file, host_name_, role_)) {
+      const auto stream = std::ranges::find(streams_, config->cluster.stream, &StreamCollector::get_stream);
+      if (stream != streams_.end()) {
+        stream->set_hosts(config->cluster.hosts);
+        streams.splice(streams.end(), streams_, stream);
+      } else {
+        streams.emplace_back(config->cluster, find_host(config->cluster, host_name_), role_);
+      }
+    }
+    streams_.swap(streams);
+  } catch (const ConfigError& error) {
+    get_logger()->debug("the metrics keep their streams and host names: {}", error.what());
+  }
+
+  std::string config_path_;
+  std::string host_name_;
+  Role role_;
+  bool has_all_streams_;      // All that the host's daemon with role_ serves.
+  mutable std::mutex mutex_;  // Guards the mutable members, because the server has several threads.
+  mutable ReloadListener reload_listener_;
+  mutable std::list<StreamCollector> streams_;
 };
 
 // A connection occupies a thread until its request is complete or times out.
@@ -278,8 +317,11 @@ Endpoint get_metrics_endpoint(const Config& config, const HostConfig& host, Role
   // Hosts with loopback addresses share a machine, so one address for all would give them the same endpoint.
   const bool uses_host_address =
       metrics.uses_host_address || (is_loopback_address(metrics.address) && is_loopback_address(host.address));
-  return Endpoint{uses_host_address ? host.address : metrics.address,
-                  static_cast<std::uint16_t>(metrics.base_port + (role == Role::kRecovery ? 1 : 0))};
+  const ClusterConfig& cluster = config.cluster;
+  int port_offset = role == Role::kRecovery ? 1 : 0;
+  if (role == Role::kPublisher && cluster.shares_ports()) port_offset = cluster.publisher_base_port - cluster.base_port;
+  return {uses_host_address ? host.address : metrics.address,
+          static_cast<std::uint16_t>(metrics.base_port + port_offset)};
 }
 
 void start_metrics_exporter(const Config& config, const HostConfig& host, Role role) {

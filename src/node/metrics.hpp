@@ -14,7 +14,8 @@ namespace furlong {
 [[nodiscard]] Endpoint get_metrics_endpoint(const Config& config, const HostConfig& host, Role role);
 
 // Serves one daemon's counters to Prometheus, and with a writer's also those of the host's readers. Each scrape reads
-// the host's statistics files, so the exporter may be in another process than the daemon.
+// the host's statistics files, so the exporter may be in another process than the daemon. A receiver or a recovery
+// server of a file with [[streams]] gets those of all of its streams, of which `config` is any.
 //
 // The server's threads run until the process exits, because stopping them takes up to two seconds, which would delay
 // every restart. Throws std::runtime_error if metrics are disabled or the port is not available.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "metrics/counters.hpp"
@@ -7,8 +8,10 @@
 
 namespace furlong {
 
+struct StreamPlacement;
+
 // A protocol state machine with its sockets, segment and statistics file. One thread runs
-// `while (is_running) if (!node.poll()) node.wait();`.
+// `while (is_running) if (!node.poll()) node.wait();`. With a placement, its threads do that instead.
 class Node {
  public:
   virtual ~Node() = default;
@@ -18,11 +21,21 @@ class Node {
   // Returns within 100 ms, and as soon as the node needs another poll.
   virtual void wait() noexcept = 0;
   [[nodiscard]] virtual Counters& get_counters() noexcept = 0;
+
+  // Only for a node with a placement, which has no monitor thread: NodeMonitor::run_checks and
+  // HostListReloader::reload_config.
+  virtual void run_checks() = 0;
+  virtual bool reload_config(const std::function<ClusterConfig()>& read_config) = 0;
 };
 
-// Call these on the thread that will poll: they pin it to the host's writer_cpu or recovery_cpu. Both copy their
-// arguments, and throw std::runtime_error.
+// Without a placement, call these on the thread that will poll: they pin it to the host's writer_cpu or recovery_cpu.
+// Both copy `config` and `host`, and throw std::runtime_error.
 [[nodiscard]] std::unique_ptr<Node> make_receiver_node(const ClusterConfig& config, const HostConfig& host);
 [[nodiscard]] std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host);
+// `placement` may be null, and outlives the node.
+[[nodiscard]] std::unique_ptr<Node> place_receiver_node(const ClusterConfig& config, const HostConfig& host,
+                                                        StreamPlacement* placement);
+[[nodiscard]] std::unique_ptr<Node> place_recovery_node(const ClusterConfig& config, const HostConfig& host,
+                                                        StreamPlacement* placement);
 
 }  // namespace furlong

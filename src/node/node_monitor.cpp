@@ -98,7 +98,7 @@ std::string describe_staleness(const SegmentView& view) {
 
 NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader,
                          std::vector<const UdpSocket*> sockets, const SegmentFile* segment_file,
-                         std::function<void()> periodic_task)
+                         std::function<void()> periodic_task, bool has_thread)
     : statistics_file_(statistics_file),
       reloader_(reloader),
       statistics_mirror_(reloader.get_host().directory, reloader.get_config().stream),
@@ -111,33 +111,45 @@ NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& relo
     events_.emplace(reloader.get_config(), reloader.get_host(), statistics_file.get_role(), counters_,
                     segment_file_->get_view(), statistics_mirror_);
   }
+  if (!has_thread) return;
   const BlockedSignals blocked_signals;
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_checks(stop_token); });
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
 
-void NodeMonitor::run_checks(const std::stop_token& stop_token) {
+NodeMonitor::~NodeMonitor() {
+  if (!thread_.joinable()) record_changes();
+}
+
+void NodeMonitor::run_thread(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "furlong-monitor");
   std::mutex mutex;
   std::condition_variable_any stop_condition;
   std::unique_lock lock(mutex);
-  while (!stop_token.stop_requested()) {
-    stop_condition.wait_for(lock, stop_token, kCheckInterval, [] { return false; });
-    total_socket_statistics();
-    log_changes();
-    if (statistics_file_.get_role() == Role::kPublisher) log_publisher_state();
-    if (events_) events_->collect_events();
-    if (stop_token.stop_requested()) return;
-    if (segment_file_ != nullptr) scrubber_.check_segment(segment_file_->get_view());
-    if (periodic_task_) periodic_task_();
-    path_monitor_.check_paths(reloader_.get_config());
+  while (!stop_condition.wait_for(lock, stop_token, kCheckInterval, [&] { return stop_token.stop_requested(); })) {
     reloader_.reload_if_requested();
-    maintain_statistics_files();
-    if (segment_file_ != nullptr) check_freshness();
-    if (segment_file_ != nullptr && check_count_ % kCompletenessIntervalCheckCount == 0) check_completeness();
-    if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
-      get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
-      is_segment_removed_.store(true, std::memory_order_relaxed);
-    }
+    run_checks();
+  }
+  record_changes();
+}
+
+void NodeMonitor::record_changes() {
+  total_socket_statistics();
+  log_changes();
+  if (statistics_file_.get_role() == Role::kPublisher) log_publisher_state();
+  if (events_) events_->collect_events();
+}
+
+void NodeMonitor::run_checks() {
+  record_changes();
+  if (segment_file_ != nullptr) scrubber_.check_segment(segment_file_->get_view());
+  if (periodic_task_) periodic_task_();
+  path_monitor_.check_paths(reloader_.get_config());
+  maintain_statistics_files();
+  if (segment_file_ != nullptr) check_freshness();
+  if (segment_file_ != nullptr && check_count_ % kCompletenessIntervalCheckCount == 0) check_completeness();
+  if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
+    get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
+    is_segment_removed_.store(true, std::memory_order_relaxed);
   }
 }
 

@@ -26,9 +26,15 @@ namespace furlong {
 // still exists, and is intact and fresh.
 class NodeMonitor {
  public:
-  // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer.
+  // The arguments outlive the monitor. `segment_file` is null for a node that is not the writer. Without has_thread,
+  // the owner calls run_checks, and reloads the hosts itself.
   NodeMonitor(StatisticsFile& statistics_file, HostListReloader& reloader, std::vector<const UdpSocket*> sockets,
-              const SegmentFile* segment_file, std::function<void()> periodic_task = {});
+              const SegmentFile* segment_file, std::function<void()> periodic_task = {}, bool has_thread = true);
+  NodeMonitor(const NodeMonitor&) = delete;
+  NodeMonitor& operator=(const NodeMonitor&) = delete;
+  ~NodeMonitor();
+
+  void run_checks();
 
   [[nodiscard]] bool is_segment_removed() const noexcept { return is_segment_removed_.load(std::memory_order_relaxed); }
   [[nodiscard]] SegmentScrubber& get_scrubber() noexcept { return scrubber_; }
@@ -39,7 +45,8 @@ class NodeMonitor {
     std::int64_t next_log_time_ns = 0;
   };
 
-  void run_checks(const std::stop_token& stop_token);
+  void run_thread(const std::stop_token& stop_token);
+  void record_changes();
   void total_socket_statistics();
   void log_changes();
   void log_publisher_state();

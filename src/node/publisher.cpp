@@ -82,7 +82,7 @@ class Publisher::Implementation : public PublisherNode {
 };
 
 Publisher::Publisher(const PublisherOptions& options) {
-  const ClusterConfig config = load_config(options.config_path).cluster;
+  const ClusterConfig config = load_config(options.config_path, options.stream).cluster;
   implementation_ = std::make_unique<Implementation>(config, find_handler_host(config, options.host),
                                                      PublisherNode::Options{options.notifies_supervisor});
 }

@@ -5,24 +5,63 @@
 #include "node/node_monitor.hpp"
 #include "node/relay_thread.hpp"
 #include "node/writer_host.hpp"
+#include "os/blocked_signals.hpp"
+#include "os/logger.hpp"
 #include "protocol/receiver/receiver_loop.hpp"
+#include "protocol/streams/receiver_task.hpp"
 
 namespace furlong {
 namespace {
 
+// A recovery server within a receiver. It has a thread of its own, or that of a placement, and never spins.
+class PeerServer {
+ public:
+  PeerServer(const ClusterConfig& config, const HostConfig& host, StreamPlacement* placement)
+      : node_(place_recovery_node(config, host, placement)) {
+    if (placement != nullptr) return;
+    const BlockedSignals blocked_signals;
+    thread_ = std::jthread([this](const std::stop_token& stop_token) { run_server(stop_token); });
+  }
+
+  [[nodiscard]] Node& get_node() const noexcept { return *node_; }
+
+ private:
+  void run_server(const std::stop_token& stop_token) const noexcept try {
+    pthread_setname_np(pthread_self(), "furlong-server");
+    while (!stop_token.stop_requested()) {
+      if (!node_->poll()) node_->wait();
+    }
+  } catch (const std::runtime_error& error) {
+    get_logger()->error("this host has stopped serving repairs: {}", error.what());
+  }
+
+  std::unique_ptr<Node> node_;
+  std::jthread thread_;
+};
+
 class ReceiverNode final : public Node {
  public:
-  ReceiverNode(const ClusterConfig& config, const HostConfig& host)
-      : host_(config, host, Role::kReceiver),
+  ReceiverNode(const ClusterConfig& config, const HostConfig& host, StreamPlacement* placement)
+      : host_(config, host, Role::kReceiver, placement),
         receiver_(host_.get_context(), host_.get_writer()),
         loop_(host_.get_loop_context(), receiver_, receiver_),
         relay_thread_(config.transport == TransportKind::kUnicast
-                          ? std::make_unique<RelayThread>(host_.get_context(), host_.get_reloader())
+                          ? std::make_unique<RelayThread>(host_.get_context(), host_.get_reloader(), placement)
                           : nullptr),
-        monitor_(host_.get_statistics_file(), host_.get_reloader(), list_sending_sockets(), &host_.get_segment_file(),
-                 [this] { host_.follow_interfaces(); }),
+        // Also without `forwarding`, which a reload can turn on.
+        peer_server_(config.transport == TransportKind::kUnicast && !host.is_recovery
+                         ? std::make_unique<PeerServer>(config, host, placement)
+                         : nullptr),
+        monitor_(
+            host_.get_statistics_file(), host_.get_reloader(), list_sending_sockets(), &host_.get_segment_file(),
+            [this] { host_.follow_interfaces(); }, placement == nullptr),
         idler_(host.idle_strategy, config.idle_sleep_ns) {
-    pin_thread(host.writer_cpu, "writer_cpu");
+    if (placement == nullptr) {
+      pin_thread(host.writer_cpu, "writer_cpu");
+      return;
+    }
+    scheduled_loop_.emplace(
+        host_.get_transport(), [this] { return poll(); }, [this] { wait_for_datagram(); });
   }
 
   bool poll() override {
@@ -34,12 +73,25 @@ class ReceiverNode final : public Node {
     if (monitor_.get_scrubber().is_repair_due()) [[unlikely]]
       monitor_.get_scrubber().repair_segment(host_.get_writer());
     host_.update_hosts();
-    return loop_.poll();
+    return idler_.record_pass(loop_.poll());
   }
-  void wait() noexcept override { idler_.wait(); }
+  void wait() noexcept override {
+    idler_.wait([this] { wait_for_datagram(); });
+  }
   Counters& get_counters() noexcept override { return host_.get_context().counters; }
+  void run_checks() override {
+    monitor_.run_checks();
+    if (peer_server_) peer_server_->get_node().run_checks();
+  }
+  bool reload_config(const std::function<ClusterConfig()>& read_config) override {
+    return host_.get_reloader().reload_config(read_config) &&
+           (!peer_server_ || peer_server_->get_node().reload_config(read_config));
+  }
 
  private:
+  void wait_for_datagram() const noexcept {
+    host_.get_transport().get_transport().wait_for_datagram(get_idle_timeout_ns(receiver_, host_.get_context().config));
+  }
   [[nodiscard]] std::vector<const UdpSocket*> list_sending_sockets() const {
     if (!relay_thread_) return {&host_.get_writer_socket()};
     return {&host_.get_writer_socket(), &relay_thread_->get_socket()};
@@ -48,15 +100,23 @@ class ReceiverNode final : public Node {
   WriterHost host_;
   Receiver receiver_;
   ReceiverLoop<Receiver> loop_;
-  std::unique_ptr<RelayThread> relay_thread_;  // Started before writer_cpu is set, which it would inherit.
+  // These start their threads before writer_cpu is set, which those would inherit.
+  std::unique_ptr<RelayThread> relay_thread_;
+  std::unique_ptr<PeerServer> peer_server_;
   NodeMonitor monitor_;
-  Idler idler_;
+  BlockingIdler idler_;
+  std::optional<ScheduledLoop> scheduled_loop_;
 };
 
 }  // namespace
 
 std::unique_ptr<Node> make_receiver_node(const ClusterConfig& config, const HostConfig& host) {
-  return std::make_unique<ReceiverNode>(config, host);
+  return place_receiver_node(config, host, nullptr);
+}
+
+std::unique_ptr<Node> place_receiver_node(const ClusterConfig& config, const HostConfig& host,
+                                          StreamPlacement* placement) {
+  return std::make_unique<ReceiverNode>(config, host, placement);
 }
 
 }  // namespace furlong

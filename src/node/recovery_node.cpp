@@ -4,7 +4,7 @@
 
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
-#include "node/host_sockets.hpp"
+#include "node/host_transport.hpp"
 #include "node/idle.hpp"
 #include "node/node.hpp"
 #include "node/node_context.hpp"
@@ -67,15 +67,22 @@ struct ServerInstance {
 
 class RecoveryNode final : public Node {
  public:
-  RecoveryNode(const ClusterConfig& config, const HostConfig& host)
+  RecoveryNode(const ClusterConfig& config, const HostConfig& host, StreamPlacement* placement)
       : config_(config),
         statistics_file_(create_statistics_file(config, host)),
-        transport_(open_host_transport(config, host, Port::kRecovery, statistics_file_.get_counters())),
+        transport_(config, host, Port::kRecovery, statistics_file_.get_counters(), placement),
         reloader_(config, host, statistics_file_.get_counters()),
         server_(make_server(config)),
-        monitor_(statistics_file_, reloader_, {&transport_->get_control_socket()}, nullptr,
-                 [this] { maintain_host_transport(reloader_.get_config(), *transport_); }) {
-    pin_thread(host.recovery_cpu, "recovery_cpu");
+        monitor_(
+            statistics_file_, reloader_, {&transport_.get_control_socket()}, nullptr,
+            [this] { maintain_host_transport(reloader_.get_config(), transport_.get_sockets()); },
+            placement == nullptr) {
+    if (placement == nullptr) {
+      pin_thread(host.recovery_cpu, "recovery_cpu");
+      return;
+    }
+    scheduled_loop_.emplace(
+        transport_, [this] { return poll(); }, [this] { wait(); });
   }
 
   bool poll() override {
@@ -86,10 +93,15 @@ class RecoveryNode final : public Node {
   void wait() noexcept override { server_->loop.wait_for_work(); }
 
   Counters& get_counters() noexcept override { return statistics_file_.get_counters(); }
+  void run_checks() override { monitor_.run_checks(); }
+  bool reload_config(const std::function<ClusterConfig()>& read_config) override {
+    return reloader_.reload_config(read_config);
+  }
 
  private:
   std::unique_ptr<ServerInstance> make_server(const ClusterConfig& config) {
-    return std::make_unique<ServerInstance>(config, reloader_.get_host(), *transport_, statistics_file_.get_counters());
+    return std::make_unique<ServerInstance>(config, reloader_.get_host(), transport_.get_transport(),
+                                            statistics_file_.get_counters());
   }
 
   // The old server answers requests while another thread allocates the new one's tables.
@@ -103,20 +115,26 @@ class RecoveryNode final : public Node {
 
   ClusterConfig config_;
   StatisticsFile statistics_file_;
-  std::unique_ptr<UdpTransport> transport_;
+  HostTransport transport_;
   HostListReloader reloader_;
   std::unique_ptr<ServerInstance> server_;
   std::future<std::unique_ptr<ServerInstance>> next_server_;
   NodeMonitor monitor_;
+  std::optional<ScheduledLoop> scheduled_loop_;
 };
 
 }  // namespace
 
 std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host) {
+  return place_recovery_node(config, host, nullptr);
+}
+
+std::unique_ptr<Node> place_recovery_node(const ClusterConfig& config, const HostConfig& host,
+                                          StreamPlacement* placement) {
   // glibc would raise the threshold when a reload frees the first tables, and then keep later ones resident.
   constexpr int kMmapThresholdBytes = 128 << 10;
   mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);  // NOLINT(concurrency-mt-unsafe): it locks the arena.
-  return std::make_unique<RecoveryNode>(config, host);
+  return std::make_unique<RecoveryNode>(config, host, placement);
 }
 
 }  // namespace furlong

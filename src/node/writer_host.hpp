@@ -1,11 +1,10 @@
 #pragma once
 
 #include <exception>
-#include <memory>
 
 #include "metrics/statistics_file.hpp"
 #include "node/host_list_reloader.hpp"
-#include "node/host_sockets.hpp"
+#include "node/host_transport.hpp"
 #include "node/node_context.hpp"
 #include "node/reader_waker.hpp"
 #include "protocol/loop_context.hpp"
@@ -18,7 +17,7 @@ namespace furlong {
 class WriterHost {
  public:
   // Throws std::runtime_error.
-  WriterHost(const ClusterConfig& config, const HostConfig& host, Role role);
+  WriterHost(const ClusterConfig& config, const HostConfig& host, Role role, StreamPlacement* placement = nullptr);
   WriterHost(const WriterHost&) = delete;
   WriterHost& operator=(const WriterHost&) = delete;
   ~WriterHost() {
@@ -29,9 +28,10 @@ class WriterHost {
   [[nodiscard]] const SegmentFile& get_segment_file() const noexcept { return segment_file_; }
   [[nodiscard]] SegmentWriter& get_writer() noexcept { return writer_; }
   [[nodiscard]] const SegmentWriter& get_writer() const noexcept { return writer_; }
-  [[nodiscard]] const UdpSocket& get_writer_socket() const noexcept { return transport_->get_control_socket(); }
+  [[nodiscard]] const UdpSocket& get_writer_socket() const noexcept { return transport_.get_control_socket(); }
+  [[nodiscard]] const HostTransport& get_transport() const noexcept { return transport_; }
   [[nodiscard]] LoopContext get_loop_context() const noexcept {
-    return {config_, *transport_, clock_, context_.counters};
+    return {config_, transport_.get_transport(), clock_, context_.counters};
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
@@ -43,13 +43,13 @@ class WriterHost {
       add_server_paths(config_, context_.get_host(), context_.counters);
   }
   // On the monitor's thread.
-  void follow_interfaces() noexcept { maintain_host_transport(reloader_.get_config(), *transport_); }
+  void follow_interfaces() noexcept { maintain_host_transport(reloader_.get_config(), transport_.get_sockets()); }
 
  private:
   ClusterConfig config_;
   SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
   StatisticsFile statistics_file_;
-  std::unique_ptr<UdpTransport> transport_;
+  HostTransport transport_;
   StreamState last_state_ = segment_file_.get_view().read_last_state();  // Before writer_ changes its flags.
   SegmentWriter writer_;
   ReaderWaker waker_{writer_};

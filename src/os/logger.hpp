@@ -14,6 +14,7 @@
 #include <climits>
 #include <cstdlib>
 #include <memory>
+#include <utility>
 
 #include "os/blocked_signals.hpp"
 
@@ -48,9 +49,26 @@ class NonBlockingErrorSink final : public spdlog::sinks::base_sink<spdlog::detai
   void flush_() override {}
 };
 
+// Makes get_logger return `logger` on this thread, for as long as it exists.
+class ScopedLogger {
+ public:
+  explicit ScopedLogger(const std::shared_ptr<spdlog::logger>& logger) noexcept
+      : previous_(std::exchange(current, &logger)) {}
+  ScopedLogger(const ScopedLogger&) = delete;
+  ScopedLogger& operator=(const ScopedLogger&) = delete;
+  ~ScopedLogger() { current = previous_; }
+
+  [[nodiscard]] static const std::shared_ptr<spdlog::logger>* find_logger() noexcept { return current; }
+
+ private:
+  static inline thread_local const std::shared_ptr<spdlog::logger>* current = nullptr;
+  const std::shared_ptr<spdlog::logger>* previous_;
+};
+
 // The logger of library code: spdlog's default logger if the program installed one, or else one on standard error.
 // spdlog's initial logger has no name and writes to standard output, which belongs to the program.
 [[nodiscard]] inline std::shared_ptr<spdlog::logger> get_logger() {
+  if (const auto* const scoped_logger = ScopedLogger::find_logger()) return *scoped_logger;
   std::shared_ptr<spdlog::logger> logger = spdlog::default_logger();
   if (logger && (!logger->name().empty() || logger->sinks().size() != 1 ||
                  !std::dynamic_pointer_cast<spdlog::sinks::stdout_color_sink_mt>(logger->sinks().front()))) {

@@ -25,7 +25,8 @@ enum class Port : std::uint8_t {
   kSender,    // A publisher's sender thread.
   // That thread's second socket, for the mirror group. Only group addresses use this port otherwise.
   kMirror = kRepair,
-  kRelay = kRepair,  // With the unicast transport, a receiver's thread that forwards fragments.
+  kRelay = kRepair,       // With the unicast transport, a receiver's thread that forwards fragments.
+  kPeerServer = kSender,  // Replaces kRecovery for the server within a receiver that serves several streams.
 };
 
 enum class TransportKind : std::uint8_t { kMulticast, kUnicast };
@@ -82,8 +83,10 @@ struct ClusterConfig {
   // In a file with [[streams]], a host's receiver and recovery server have the ports from base_port for all streams.
   // A publisher is a process of one stream, and has those from this port instead. 0 in a file of one stream.
   std::uint16_t publisher_base_port = 0;
-  std::vector<std::uint32_t> publisher_addresses;  // Of `hosts`, with the mirror addresses. Set by set_hosts.
-  std::uint32_t mtu = 1500;                        // 576 to 9000.
+  // Of `hosts`, set by set_hosts. The first has the mirror addresses too.
+  std::vector<std::uint32_t> publisher_addresses;
+  std::vector<std::uint32_t> recovery_addresses;
+  std::uint32_t mtu = 1500;  // 576 to 9000.
   int multicast_ttl = 1;
   int socket_buffer_bytes = 16 << 20;
   std::int64_t idle_sleep_ns = 100 * kMicrosecondNs;  // For IdleStrategy::kSleep.
@@ -107,17 +110,23 @@ struct ClusterConfig {
   std::shared_ptr<KeyStore> feed_keys;  // Of the live feed.
 
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
-    const bool is_publisher_port =
-        shares_ports() && port != Port::kRecovery && std::ranges::count(publisher_addresses, address) != 0;
-    return {address, static_cast<std::uint16_t>((is_publisher_port ? publisher_base_port : base_port) +
-                                                static_cast<std::uint16_t>(port))};
+    std::uint16_t first_port = base_port;
+    if (shares_ports() && port == Port::kRecovery) {
+      // The host may run `furlong recovery` for its other streams.
+      if (std::ranges::count(recovery_addresses, address) == 0) port = Port::kPeerServer;
+    } else if (shares_ports() && std::ranges::count(publisher_addresses, address) != 0) {
+      first_port = publisher_base_port;
+    }
+    return {address, static_cast<std::uint16_t>(first_port + static_cast<std::uint16_t>(port))};
   }
   // Whether the receivers and recovery servers also serve other streams.
   [[nodiscard]] bool shares_ports() const noexcept { return publisher_base_port != 0; }
   void set_hosts(std::vector<HostConfig> new_hosts) {
     hosts = std::move(new_hosts);
     publisher_addresses.clear();
+    recovery_addresses.clear();
     for (const HostConfig& host : hosts) {
+      if (host.is_recovery) recovery_addresses.push_back(host.address);
       if (host.is_publisher) publisher_addresses.push_back(host.address);
       if (host.is_publisher && host.mirror_address != 0) publisher_addresses.push_back(host.mirror_address);
     }

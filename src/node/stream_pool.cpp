@@ -1,0 +1,166 @@
+#include "node/stream_pool.hpp"
+
+#include <fmt/format.h>
+
+#include <tuple>
+
+#include "node/relay_thread.hpp"
+#include "os/logger.hpp"
+#include "segment/segment_file.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kRestartIntervalNs = kSecondNs;
+constexpr std::int64_t kLogIntervalNs = 10 * kSecondNs;
+
+// What the shared sockets depend on.
+auto get_socket_settings(const ClusterConfig& config, const HostConfig& host) {
+  return std::tuple(config.transport, config.base_port, config.mtu, host.address);
+}
+
+}  // namespace
+
+StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Role role)
+    : shared_config_(file.shared.cluster), host_(find_host(shared_config_, host_name)), role_(role) {
+  const HostThreads& threads = file.threads.at(&find_host(shared_config_, host_name) - shared_config_.hosts.data());
+  if (role == Role::kRecovery) {
+    start_threads(recovery_group_, Port::kRecovery, threads.recovery_cpus, {"furlong-server", "recovery_cpu"});
+  } else {
+    start_threads(writer_group_, Port::kWriter, threads.writer_cpus,
+                  {.name = "furlong-writer", .cpu_key = "writer_cpu", .idle_strategy = host_.idle_strategy});
+  }
+  if (role == Role::kReceiver && shared_config_.transport == TransportKind::kUnicast) {
+    start_threads(recovery_group_, Port::kPeerServer, {-1}, {"furlong-server", "recovery_cpu"});
+    start_threads(relay_group_, Port::kRelay, {host_.sender_cpu},
+                  {.name = "furlong-relay",
+                   .cpu_key = "sender_cpu",
+                   .idle_strategy = is_relay_spinning(host_) ? std::optional(IdleStrategy::kSpin) : std::nullopt});
+  }
+  for (const Config* config : list_host_streams(file, host_name, role)) {
+    try {
+      start_stream(add_stream(*config));
+    } catch (const ConfigError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(fmt::format(R"(stream "{}": {})", config->cluster.stream, error.what()));
+    }
+  }
+}
+
+void StreamPool::start_threads(ThreadGroup& group, Port control_port, const std::vector<int>& cpus,
+                               StreamThread::Options options) {
+  group.ports = std::make_unique<SharedPorts>(shared_config_, host_, control_port);
+  options.idle_sleep_ns = shared_config_.idle_sleep_ns;
+  for (const int cpu : cpus) {
+    options.cpu = cpu;
+    group.threads.emplace_back(*group.ports, options);
+  }
+}
+
+StreamPool::Stream& StreamPool::add_stream(const Config& config) {
+  const auto select_thread = [&](ThreadGroup& group) {
+    return group.threads.empty() ? nullptr : &group.threads[get_thread_index(config, group.threads.size())];
+  };
+  Stream& stream = streams_.emplace_back();
+  stream.config = config;
+  stream.placement.writer_thread = select_thread(writer_group_);
+  stream.placement.recovery_thread = select_thread(recovery_group_);
+  stream.placement.relay_thread = select_thread(relay_group_);
+  stream.placement.logger = get_logger()->clone(get_logger()->name() + " " + config.cluster.stream);
+  return stream;
+}
+
+void StreamPool::start_stream(Stream& stream) {
+  const ScopedLogger scoped_logger(stream.placement.logger);
+  const ClusterConfig& config = stream.config.cluster;
+  const HostConfig& host = find_host(config, host_.name);
+  if (get_socket_settings(config, host) != get_socket_settings(shared_config_, host_)) {
+    throw ConfigError("this host's address, network.transport, base_port or mtu changed, which needs a restart");
+  }
+  stream.placement.has_failed = false;
+  stream.node = (role_ == Role::kRecovery ? place_recovery_node : place_receiver_node)(config, host, &stream.placement);
+  get_logger()->info("started the stream: number={} directory={}", stream.config.number, host.directory);
+}
+
+void StreamPool::restart_stream(Stream& stream) {
+  stream.node.reset();
+  if (get_time_ns() < stream.next_start_ns) return;
+  stream.next_start_ns = get_time_ns() + kRestartIntervalNs;
+  try {
+    start_stream(stream);
+    stream.start_error.clear();
+  } catch (const std::runtime_error& error) {
+    if (std::exchange(stream.start_error, error.what()) != error.what())
+      stream.placement.logger->error("cannot start the stream: {}; retrying", error.what());
+  }
+}
+
+void StreamPool::maintain_streams() {
+  if (reload_listener_.consume_request()) reload_streams();
+  for (Stream& stream : streams_) {
+    const ScopedLogger scoped_logger(stream.placement.logger);
+    if (!stream.node || stream.placement.has_failed) restart_stream(stream);
+    if (stream.node) stream.node->run_checks();
+  }
+  for (ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
+    if (group->ports) group->ports->sockets.transport->follow_interfaces();
+  }
+  log_unrouted_datagrams();
+}
+
+void StreamPool::reload_streams() {
+  const auto reload_hosts = [](Stream& stream, const std::function<ClusterConfig()>& read_config) {
+    const ScopedLogger scoped_logger(stream.placement.logger);
+    return !stream.node || stream.node->reload_config(read_config);
+  };
+  ClusterFile file;
+  try {
+    file = load_cluster_file(shared_config_.path);
+    if (!file.has_stream_tables()) throw ConfigError("the file has no [[streams]] any more, which needs a restart");
+    static_cast<void>(find_host(file.shared.cluster, host_.name));
+  } catch (const ConfigError& error) {
+    if (streams_.empty()) get_logger()->error("the reload was refused: {}", error.what());
+    for (Stream& stream : streams_) reload_hosts(stream, [&]() -> ClusterConfig { throw error; });
+    return;
+  }
+  std::vector<const Config*> configs = list_host_streams(file, host_.name, role_);
+  const std::vector<const Config*> taken_configs = list_host_streams(file, host_.name, Role::kReader);
+  const auto get_name = [](const Config* config) { return config->cluster.stream; };
+  std::erase_if(streams_, [&](Stream& stream) {
+    const std::string name = stream.config.cluster.stream;
+    // If the host keeps the stream in another role, the stream's reloader refuses that.
+    if (const auto config = std::ranges::find(taken_configs, name, get_name); config != taken_configs.end()) {
+      const bool has_role = std::erase(configs, *config) != 0;
+      if (reload_hosts(stream, [&] { return (*config)->cluster; }) && has_role) stream.config = **config;
+      if (has_role || stream.node) return false;
+    }
+    stream.node.reset();
+    remove_unused_stream_files(find_host(stream.config.cluster, host_.name).directory, name);
+    stream.placement.logger->info("stopped the stream, which this host does not take any more");
+    return true;
+  });
+  for (const Config* config : configs) add_stream(*config);
+}
+
+void StreamPool::log_unrouted_datagrams() {
+  std::uint64_t count = 0;
+  for (ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
+    if (group->ports) count += group->ports->multiplexer.get_unrouted_count();
+  }
+  if (count == logged_unrouted_count_ || get_time_ns() < next_log_ns_) return;
+  get_logger()->warn("dropped datagrams of a stream that this daemon does not serve: datagram_count={}", count);
+  logged_unrouted_count_ = count;
+  next_log_ns_ = get_time_ns() + kLogIntervalNs;
+}
+
+bool StreamPool::check_progress() noexcept {
+  const std::array groups{&writer_group_, &recovery_group_, &relay_group_};
+  for (const ThreadGroup* const group : groups) {
+    if (!std::ranges::all_of(group->threads, &StreamThread::has_finished_round)) return false;
+  }
+  for (ThreadGroup* const group : groups) std::ranges::for_each(group->threads, &StreamThread::forget_rounds);
+  return true;
+}
+
+}  // namespace furlong

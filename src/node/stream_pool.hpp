@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "config/config.hpp"
+#include "node/host_transport.hpp"
+#include "node/node.hpp"
+#include "node/reload_request.hpp"
+
+namespace furlong {
+
+// The receiver or the recovery server of a file with [[streams]]: one node for each of the host's streams, on the
+// host's threads and one set of ports. The thread that constructs it does the slow work, and is not pinned.
+//
+// Invariant: starting, stopping or restarting a stream changes nothing that another stream uses.
+class StreamPool {
+ public:
+  // Returns with every stream running. Throws std::runtime_error if one cannot start.
+  StreamPool(const ClusterFile& file, const std::string& host_name, Role role);
+
+  // Call it ten times a second. It runs each stream's monitor, restarts a stream that has failed, and applies a reload.
+  void maintain_streams();
+  // Whether every thread has finished a round since this last returned true. One other thread may call it.
+  [[nodiscard]] bool check_progress() noexcept;
+
+ private:
+  struct Stream {
+    Config config;
+    StreamPlacement placement;
+    std::unique_ptr<Node> node;  // Null while it cannot start.
+    std::int64_t next_start_ns = 0;
+    std::string start_error;
+  };
+  // One role's sockets and threads.
+  struct ThreadGroup {
+    std::unique_ptr<SharedPorts> ports;
+    std::deque<StreamThread> threads;
+  };
+
+  void start_threads(ThreadGroup& group, Port control_port, const std::vector<int>& cpus,
+                     StreamThread::Options options);
+  Stream& add_stream(const Config& config);
+  void start_stream(Stream& stream);
+  void restart_stream(Stream& stream);
+  void reload_streams();
+  void log_unrouted_datagrams();
+
+  ClusterConfig shared_config_;
+  HostConfig host_;
+  Role role_;
+  ReloadListener reload_listener_;
+  ThreadGroup writer_group_;
+  ThreadGroup recovery_group_;
+  ThreadGroup relay_group_;
+  std::uint64_t logged_unrouted_count_ = 0;
+  std::int64_t next_log_ns_ = 0;
+  std::list<Stream> streams_;  // Last, so that they stop before their threads.
+};
+
+}  // namespace furlong

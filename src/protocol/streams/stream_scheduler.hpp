@@ -1,0 +1,70 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "core/time_source.hpp"
+#include "protocol/streams/stream_transport.hpp"
+
+namespace furlong {
+
+// Watches a thread's sockets: the multiplexer's, and the groups of the thread's streams.
+class SocketPoller {
+ public:
+  virtual ~SocketPoller() = default;
+
+  // Never blocks. Sets the readable flag of each stream's channel that has a datagram. Returns whether a socket of the
+  // multiplexer has one.
+  virtual bool find_readable_sockets() noexcept = 0;
+  // Returns when any socket has a datagram, after interrupt_wait, or after timeout_ns.
+  virtual void wait_for_sockets(std::int64_t timeout_ns) noexcept = 0;
+  // Any thread may call it.
+  virtual void interrupt_wait() noexcept = 0;
+};
+
+// One stream's loop.
+struct StreamTask {
+  StreamTransport& transport;
+  // One pass. Returns whether it did any work. If not, it calls transport.wait_for_datagram, unless it needs another.
+  std::function<bool()> run_pass;
+};
+
+// Runs the loops of several streams on one thread.
+//
+// Invariant: each round gives one pass to every stream that has a datagram or a due timer, and none to any other. So
+// a stream waits for at most one pass of each other stream, however much input those have.
+class StreamScheduler {
+ public:
+  // The arguments outlive this object.
+  StreamScheduler(PortMultiplexer& multiplexer, SocketPoller& poller, const TimeSource& clock) noexcept
+      : multiplexer_(multiplexer), poller_(poller), clock_(clock) {}
+
+  // Between two rounds.
+  void add_task(StreamTask& task) { tasks_.push_back(&task); }
+  void remove_task(StreamTask& task) noexcept { std::erase(tasks_, &task); }
+  [[nodiscard]] bool has_tasks() const noexcept { return !tasks_.empty(); }
+
+  // Never blocks. Returns whether any stream did work.
+  bool run_round();
+  // Blocks until a stream needs a turn, for at most max_timeout_ns.
+  void wait_for_work(std::int64_t max_timeout_ns) noexcept;
+  // Any thread may call it, after it has given a stream of this one a datagram.
+  void end_wait() noexcept {
+    if (is_waiting_ && is_waiting_.exchange(false)) poller_.interrupt_wait();
+  }
+
+  [[nodiscard]] PortMultiplexer& get_multiplexer() const noexcept { return multiplexer_; }
+  [[nodiscard]] const TimeSource& get_clock() const noexcept { return clock_; }
+
+ private:
+  void poll_sockets() noexcept;
+
+  PortMultiplexer& multiplexer_;
+  SocketPoller& poller_;
+  const TimeSource& clock_;
+  std::vector<StreamTask*> tasks_;
+  std::atomic<bool> is_waiting_{false};
+};
+
+}  // namespace furlong
