@@ -96,6 +96,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Instrument state, feed gaps and symbols](state-and-feed-gaps.md)
 - [Symbols that lost their ids](former-symbols.md)
 - [Arbitrating two feed lines without overstating freshness](live-feed-arbitration.md)
+- [Repairing the live feed](live-feed-repair.md)
 - [The generator and open-loop pacing](feed-generator.md)
 - [Feed files and recordings](feed-files-and-recordings.md)
 - [Version 2 of feed files and recordings](file-format-2.md)

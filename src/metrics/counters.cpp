@@ -128,6 +128,9 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
      kPublisher},
     {kRelayDatagramsDropped, "relay_datagrams_dropped", "Datagrams that the forwarding thread dropped as invalid",
      kTotal, kReceiver},
+    {kFeedRepairRequests, "feed_repair_requests", "Requests to the live feed's sender for lost updates", kTotal,
+     kPublisher},
+    {kFeedRepairDatagrams, "feed_repair_datagrams", "Valid datagrams that answered those", kTotal, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 

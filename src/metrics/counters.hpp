@@ -121,6 +121,9 @@ enum class Counter : std::uint8_t {
   kForwardingHosts,
   kFailedRelayAddress,
   kRelayDatagramsDropped,
+  // Publisher with a live feed
+  kFeedRepairRequests,
+  kFeedRepairDatagrams,
 };
 
 struct CounterDescription {

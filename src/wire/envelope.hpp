@@ -33,9 +33,11 @@ enum class MessageType : std::uint8_t {
   kFeedFrame,
   kClockProbe,
   kClockReply,
+  kFeedRepairRequest,
+  kFeedRepairStatus,
 };
 
-// No flag is defined. A receiver ignores an unknown one, unless it is one of these.
+// Only the live feed has a flag. A receiver ignores an unknown one, unless it is one of these.
 inline constexpr std::uint16_t kRequiredFlagsMask = 0xFF00;
 
 // A sender sets the type and the epoch, and an EnvelopeWriter the rest.
@@ -66,6 +68,11 @@ void write_checksum(std::span<std::byte> datagram) noexcept;
 // `datagram` has at least 16 bytes.
 [[nodiscard]] inline std::uint8_t get_format_version(std::span<const std::byte> datagram) noexcept {
   return read_unaligned<std::uint8_t>(datagram, offsetof(WireHeader, format_version));
+}
+
+[[nodiscard]] inline MessageType get_message_type(std::span<const std::byte> datagram) noexcept {
+  return datagram.size() < sizeof(WireHeader) ? MessageType{}
+                                              : read_unaligned<MessageType>(datagram, offsetof(WireHeader, type));
 }
 
 // The header and the body. `datagram` has at least a WireHeader.

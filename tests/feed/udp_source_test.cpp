@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint32_t kSenderAddress = 0x7F00'0002;
 constexpr std::int64_t kStartNs = 1'700'000'000 * kSecondNs;
+constexpr std::size_t kHoldCapacity = 4096;
 
 // The parameter is the address of both lines.
 class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
@@ -21,12 +22,14 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
     const auto ports = find_free_ports();
     feed_.line_a = {GetParam(), ports[0]};
     feed_.line_b = {GetParam(), ports[1]};
-    source_ = std::make_unique<UdpSource>(feed_, cluster_, cluster_.hosts[0], counters_.get());
+    source_ = std::make_unique<UdpSource>(feed_, cluster_, cluster_.hosts[0], counters_.get(), kHoldCapacity);
   }
 
-  LineSender make_line_sender(std::size_t line_index) const {
+  // By default it offers no repair.
+  LineSender make_line_sender(std::size_t line_index, std::size_t retained_bytes = 0) const {
     LineSenderOptions options = make_sender_options(feed_, cluster_);
     options.destinations = {options.destinations.at(line_index)};
+    options.retained_bytes = retained_bytes;
     return LineSender(options);
   }
 
@@ -44,6 +47,15 @@ class UdpSourceTest : public testing::TestWithParam<std::uint32_t> {
         last_message_ = *message;
       }
     }
+  }
+
+  // Sends a megabyte, most of which overflows the socket, and returns the end sequence.
+  std::uint64_t overflow_socket(LineSender& sender) {
+    updates_ = generate_trace({.instrument_count = 100, .update_count = 100'000}).updates;
+    sender.send(get_range(0, 0));
+    poll_until([&] { return last_message_.session_start_ns != 0; });
+    sender.send(get_range(0, updates_.size()));
+    return updates_.size() + 1;
   }
 
   ClusterConfig cluster_{
@@ -153,7 +165,7 @@ TEST_P(UdpSourceTest, LossOnBothLinesIsAJumpEvenBeyondTheWindow) {
 }
 
 TEST_P(UdpSourceTest, FullArbiterSkipsOnlyWhatBothLinesLost) {
-  constexpr std::size_t kEnd = LineArbiter::kDefaultCapacity + 10;
+  constexpr std::size_t kEnd = kHoldCapacity + 10;
   const std::int64_t now_ns = get_time_ns();
   const auto poll_without_timeout = [&] {
     for (int count = 0; count < 4; ++count) ASSERT_EQ(source_->poll(now_ns), nullptr);
@@ -167,6 +179,39 @@ TEST_P(UdpSourceTest, FullArbiterSkipsOnlyWhatBothLinesLost) {
   poll_without_timeout();
   poll_until([&] { return last_message_.first_sequence == kEnd; });
   EXPECT_EQ(received_.size(), kEnd - 1);
+}
+
+TEST_P(UdpSourceTest, RepairsWhatOverflowedItsSocketAndKeepsTheArrivalTimeBeforeTheLoss) {
+  LineSender sender = make_line_sender(1, 4U << 20U);
+  const std::uint64_t end_sequence = overflow_socket(sender);
+  const std::int64_t loss_time_ns = get_time_ns();
+  while (source_->poll(get_time_ns()) != nullptr || source_->has_backlog()) continue;
+  std::uint64_t first_repaired_sequence = 0;
+  poll_until([&] {
+    sender.send({kStartNs, end_sequence, kStartNs});
+    sender.answer_probes(kStartNs, {});
+    if (first_repaired_sequence == 0 && !received_.empty()) first_repaired_sequence = last_message_.first_sequence;
+    EXPECT_TRUE(last_message_.updates.empty() || last_message_.arrival_time_ns < loss_time_ns);
+    return last_message_.first_sequence == end_sequence;
+  });
+  ASSERT_GT(received_.size(), 10'000U);
+  EXPECT_EQ(first_repaired_sequence + received_.size(), end_sequence);
+  EXPECT_TRUE(std::ranges::equal(received_, std::span(updates_).last(received_.size())));
+}
+
+TEST_P(UdpSourceTest, ClosedPortOfTheSenderEndsTheWaitWithoutTheAnswerTimeout) {
+  {
+    LineSender sender = make_line_sender(0, 1U << 20U);
+    sender.send(get_range(0, 10));
+    sender.send(get_range(20, 30));
+  }
+  // This clock stops long before the answer timeout.
+  const std::int64_t end_ns = get_time_ns() + 2 * feed_.hold_timeout_ns;
+  std::uint64_t last_sequence = 0;
+  for (std::int64_t now_ns = get_time_ns(); now_ns < end_ns; now_ns += 100 * kMicrosecondNs) {
+    while (const FeedBatch* message = source_->poll(now_ns)) last_sequence = message->first_sequence;
+  }
+  EXPECT_EQ(last_sequence, 21U);
 }
 
 TEST_P(UdpSourceTest, CorruptRepeatIsCountedAsDropped) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "config/config.hpp"
 #include "feed/files/market_table.hpp"
 #include "feed/live/udp_source.hpp"
@@ -39,10 +41,14 @@ session_file = "session"
     std::vector<Update> received;
     batches_.clear();
     for (int poll_count = 0; poll_count < 10; ++poll_count) {
+      const std::uint64_t request_count = (*counters_)[Counter::kFeedRepairRequests].get();
       while (const FeedBatch* batch = source_.poll(poll_time_ns_ += kMillisecondNs)) {
         batches_.push_back(*batch);
         received.insert(received.end(), batch->updates.begin(), batch->updates.end());
       }
+      if ((*counters_)[Counter::kFeedRepairRequests].get() == request_count) continue;
+      std::this_thread::sleep_for(std::chrono::microseconds(100));
+      sender_.send_heartbeat(time_ns_ += kFeedHeartbeatIntervalNs);  // It answers the request.
     }
     return received;
   }

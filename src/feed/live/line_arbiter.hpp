@@ -5,9 +5,13 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory_resource>
+#include <span>
 #include <vector>
 
 #include "furlong/feed_message.hpp"
+#include "os/page_population.hpp"
+#include "wire/range_set.hpp"
 
 namespace furlong {
 
@@ -17,31 +21,48 @@ namespace furlong {
 // It orders each session separately, and never chooses between them: FeedAdmission does. A heartbeat, or a datagram
 // with an impossible session start or feed time, passes at once and changes nothing. A datagram that contradicts the
 // released updates passes too, and the order continues from it.
+//
+// A hole of the repaired session does not time out until it is abandoned. That needs the message before the hole, or
+// the session's start, to have arrived while this object listened. Heartbeats show such a hole too, and do not pass it.
 class LineArbiter {
  public:
-  static constexpr std::size_t kDefaultCapacity = 4096;
-  static constexpr std::size_t kMaxHeldSize = 35;  // In updates. A larger datagram is held as several.
+  static constexpr std::size_t kDefaultCapacity = 1U << 17U;  // 400 ms of a feed of 10M updates/s.
+  static constexpr std::size_t kMaxHeldSize = 35;             // In updates. A larger datagram is held as several.
 
   enum class Result : std::uint8_t {
     kConsumed,
     kRetry,  // Held updates must be released first. Offer the datagram again after take_message.
   };
 
-  // `capacity` counts held datagrams, and suffices for the largest datagram.
+  // `capacity` counts held datagrams, and suffices for the largest datagram. Only a long hold allocates most of its
+  // pages.
   LineArbiter(std::int64_t hold_timeout_ns, std::function<std::int64_t()> get_wall_time_ns,
-              std::size_t capacity = kDefaultCapacity);
+              std::size_t capacity = kDefaultCapacity, std::int64_t listen_start_ns = 0);
 
   // True if add_datagram would drop it. This does not read the updates.
   [[nodiscard]] bool is_repeat(const FeedBatch& datagram) const noexcept;
 
   // Afterwards, call take_message until it returns null. The datagram's updates must stay valid that long.
   // Neither its arrival time nor now_ns decreases.
-  [[nodiscard]] Result add_datagram(const FeedBatch& datagram, std::int64_t now_ns) noexcept;
+  // A repair is released with the arrival time of the message before it, since its lost copy arrived no earlier.
+  [[nodiscard]] Result add_datagram(const FeedBatch& datagram, std::int64_t now_ns, bool is_repair = false) noexcept;
 
   // The next message, valid until the next call of either function; null if there is none. Every datagram that arrived
   // before scanned_ns has been offered, except those queued behind a kRetry. Holds time out on that clock, so a paused
   // caller does not skip what is waiting in a socket.
   [[nodiscard]] const FeedBatch* take_message(std::int64_t scanned_ns) noexcept;
+
+  // 0: none.
+  void set_repaired_session(std::int64_t start_ns) noexcept;
+  // The start of the first hole if that waits for a repair, and otherwise 0. Like the next two functions, it is for
+  // the time after take_message has returned null.
+  [[nodiscard]] std::uint64_t get_missing_sequence() const noexcept {
+    return repaired_session_ != nullptr && awaits_repair(*repaired_session_) ? repaired_session_->next_sequence : 0;
+  }
+  // Writes the first holes, with up to max_update_count sequences in all, and returns their number. These two need a
+  // missing sequence.
+  [[nodiscard]] std::size_t find_holes(std::span<Range> holes, std::uint64_t max_update_count) const noexcept;
+  void abandon_hole() noexcept { repaired_session_->abandoned_sequence = repaired_session_->next_sequence; }
 
   // For a reset of the feed: nothing counts as released any more, and the held datagrams are dropped.
   void forget_positions() noexcept;
@@ -52,16 +73,20 @@ class LineArbiter {
   struct HeldDatagram {
     FeedBatch batch;  // Its arrival time, and hold_start_ns, are the earliest of this entry and all later ones.
     std::int64_t hold_start_ns = 0;
+    bool is_repair = false;
     std::array<Update, kMaxHeldSize> updates;
   };
-  using HeldDatagrams = std::multimap<std::uint64_t, HeldDatagram>;  // By first sequence.
+  using HeldDatagrams = std::pmr::multimap<std::uint64_t, HeldDatagram>;  // By first sequence.
 
   struct Session {
+    HeldDatagrams held;
     std::int64_t start_ns = 0;
     std::uint64_t next_sequence = 1;
     std::int64_t feed_time_ns = 0;  // Of the last released update.
     std::int64_t last_use_ns = INT64_MIN;
-    HeldDatagrams held;
+    std::int64_t arrival_time_ns = INT64_MIN;  // Of the last message in order; before that, of the session start.
+    std::uint64_t announced_sequence = 0;      // The first sequence of the lines' latest datagram.
+    std::uint64_t abandoned_sequence = 0;
     bool is_flushing = false;  // `held` is released without its timeout.
 
     [[nodiscard]] bool is_contradicted_by(const FeedBatch& datagram) const noexcept;
@@ -70,14 +95,30 @@ class LineArbiter {
   };
 
   [[nodiscard]] bool is_possible_start(std::int64_t start_ns) const noexcept;
-  [[nodiscard]] Result order_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns) noexcept;
-  [[nodiscard]] Result hold_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns) noexcept;
-  void release_updates(Session& session, const FeedBatch& datagram) noexcept;
+  [[nodiscard]] bool awaits_repair(const Session& session) const noexcept {
+    return (!session.held.empty() || session.announced_sequence > session.next_sequence) &&
+           &session == repaired_session_ && session.arrival_time_ns >= listen_start_ns_ &&
+           session.abandoned_sequence != session.next_sequence;
+  }
+  void start_session(Session& session, const FeedBatch& datagram) noexcept;
+  void pass_datagram(Session* session, const FeedBatch& datagram) noexcept;
+  [[nodiscard]] Result order_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns,
+                                      bool is_repair) noexcept;
+  [[nodiscard]] Result hold_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns,
+                                     bool is_repair) noexcept;
+  void release_updates(Session& session, const FeedBatch& datagram, bool is_repair) noexcept;
+  void add_free_node();
   void free_first_held(Session& session) noexcept;
 
   std::int64_t hold_timeout_ns_;
   std::function<std::int64_t()> get_wall_time_ns_;
-  std::array<Session, kMaxSessionCount> sessions_;  // A new one replaces the least recently used.
+  std::int64_t listen_start_ns_;
+  UninitializedArray<std::byte> node_bytes_;
+  std::pmr::monotonic_buffer_resource node_resource_;
+  std::size_t unused_node_count_;  // Those that node_bytes_ still has space for.
+  std::vector<Session> sessions_;  // A new one replaces the least recently used.
+  std::int64_t repaired_start_ns_ = 0;
+  Session* repaired_session_ = nullptr;
   std::vector<HeldDatagrams::node_type> free_nodes_;
   FeedBatch message_;
   bool has_message_ = false;

@@ -10,7 +10,8 @@
 namespace furlong {
 namespace {
 
-constexpr int kMaxReceiveCount = 4;  // For each socket, in one call of answer_probes.
+constexpr int kMaxReceiveCount = 4;                               // For each socket, in one call of answer_probes.
+constexpr std::int64_t kReceiveIntervalNs = 50 * kMicrosecondNs;  // The shortest wait of a probe adds to every age.
 
 std::size_t get_max_datagram_size(std::uint32_t mtu) {
   if (mtu < 576 || mtu > 9000) throw std::invalid_argument(fmt::format("mtu={} must be 576 to 9000", mtu));
@@ -49,7 +50,7 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
 
 LineSender::LineSender(const LineSenderOptions& options)
     : keys_(options.keys),
-      encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu)),
+      encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu), options.retained_bytes != 0),
       clock_codec_({options.stream, keys_}),
       destinations_(options.destinations) {
   if (destinations_.empty()) throw std::invalid_argument("the feed has no destination");
@@ -66,15 +67,19 @@ LineSender::LineSender(const LineSenderOptions& options)
                                                   .is_redundant = has_other_interface(options, address)}));
     sockets_.back()->share_statistics(*sockets_.front());
   }
+  if (options.retained_bytes != 0)
+    repair_server_.emplace(EnvelopeOptions{options.stream, keys_}, options.retained_bytes);
 }
 
 void LineSender::send(const FeedBatch& message) noexcept {
-  if (keys_ && get_time_ns() >= next_reload_ns_) [[unlikely]]
+  const std::int64_t now_ns = get_time_ns();
+  if (keys_ && now_ns >= next_reload_ns_) [[unlikely]]
     reload_keys();
   FeedBatch rest = message;
   do {
     const DatagramBatch batch = encoder_.encode_batch(rest);
     for (std::size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->send(destinations_[index], batch);
+    if (repair_server_) repair_server_->retain_batch(batch, now_ns);
   } while (!rest.updates.empty());
   if (get_statistics().send_errors.get() != error_count_) [[unlikely]]
     follow_interfaces();
@@ -82,23 +87,35 @@ void LineSender::send(const FeedBatch& message) noexcept {
 
 void LineSender::answer_probes(std::int64_t session_start_ns,
                                const std::function<std::int64_t()>& get_source_time_ns) noexcept {
+  const std::int64_t now_ns = get_time_ns();
+  if (now_ns < next_receive_ns_) return;
   for (const auto& socket : sockets_) {
     ReceiveResult result;
     for (int count = 0; count < kMaxReceiveCount && (count == 0 || !result.is_drained); ++count) {
       result = socket->receive();
-      for (const auto& [batch, source] : result.batches) {
-        const auto bytes = batch.bytes.last(std::min(batch.bytes.size(), batch.datagram_size));
-        const std::optional<ClockMessage> probe = clock_codec_.decode_message(bytes, MessageType::kClockProbe);
-        if (!probe) continue;
-        const auto reply = clock_codec_.encode_message({{.type = MessageType::kClockReply},
-                                                        probe->nonce,
-                                                        probe->probe_time_ns,
-                                                        session_start_ns,
-                                                        get_source_time_ns()});
-        socket->send(source, {reply, reply.size()});
+      for (const ReceivedBatch& received : result.batches) {
+        const auto bytes =
+            received.batch.bytes.last(std::min(received.batch.bytes.size(), received.batch.datagram_size));
+        if (get_message_type(bytes) == MessageType::kClockProbe && get_source_time_ns) {
+          answer_probe(bytes, received.source, *socket, session_start_ns, get_source_time_ns);
+        } else if (repair_server_) {
+          repair_server_->add_request(bytes, received.source, *socket);
+        }
       }
     }
   }
+  if (repair_server_) repair_server_->send_repairs(now_ns);
+  next_receive_ns_ = get_time_ns() + kReceiveIntervalNs;  // Live data has at least that much time between repairs.
+}
+
+void LineSender::answer_probe(std::span<const std::byte> bytes, const Endpoint& source, UdpSocket& socket,
+                              std::int64_t session_start_ns,
+                              const std::function<std::int64_t()>& get_source_time_ns) noexcept {
+  const std::optional<ClockMessage> probe = clock_codec_.decode_message(bytes, MessageType::kClockProbe);
+  if (!probe) return;
+  const auto reply = clock_codec_.encode_message(
+      {{.type = MessageType::kClockReply}, probe->nonce, probe->probe_time_ns, session_start_ns, get_source_time_ns()});
+  socket.send(source, {reply, reply.size()});
 }
 
 void LineSender::reload_keys() noexcept {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,6 +12,7 @@
 #include "feed/feed_config.hpp"
 #include "feed/live/clock_probe.hpp"
 #include "feed/live/live_format.hpp"
+#include "feed/live/repair_server.hpp"
 #include "furlong/feed_message.hpp"
 #include "protocol/cluster_config.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -26,6 +28,8 @@ struct LineSenderOptions {
   int send_buffer_bytes = 0;
   std::vector<std::pair<Endpoint, std::uint32_t>> line_addresses;  // Each replaces source_address for one destination.
   std::shared_ptr<KeyStore> keys;                                  // Null: datagrams have no tag.
+  // For repairs: 1.3 s of 10M updates/s. It is at least the MTU, or 0 for a sender that offers none.
+  std::size_t retained_bytes = 128U << 20U;
 };
 
 // Both lines of `feed`, each from the sender address of its interface, or else from the first one.
@@ -41,7 +45,9 @@ class LineSender {
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
   // It first reloads the keys if they are a second old, since a sender has no thread that could.
   void send(const FeedBatch& message) noexcept;
-  // Replies to the waiting clock probes. get_source_time_ns is called after each has been received.
+  // Replies to the waiting clock probes, and continues the repairs. It is cheap enough to follow every send, and to be
+  // called in a spin loop. get_source_time_ns is called after each probe has been received; if empty, they get no
+  // reply.
   void answer_probes(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
 
   // Messages of this many updates typically take one system call, and larger ones raise the rate little.
@@ -49,6 +55,8 @@ class LineSender {
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return sockets_.front()->get_statistics(); }
 
  private:
+  void answer_probe(std::span<const std::byte> bytes, const Endpoint& source, UdpSocket& socket,
+                    std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
   void follow_interfaces() noexcept;
   void reload_keys() noexcept;
 
@@ -59,6 +67,8 @@ class LineSender {
   ClockCodec clock_codec_;
   std::vector<Endpoint> destinations_;
   std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
+  std::optional<FeedRepairServer> repair_server_;
+  std::int64_t next_receive_ns_ = 0;
   std::uint64_t error_count_ = 0;
   std::int64_t next_follow_ns_ = 0;
 };

@@ -39,15 +39,17 @@ std::string_view describe_reason(FeedDropReason reason) noexcept {
                "its source address is not in feed.sender_addresses"});
 }
 
-FeedEncoder::FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size)
+FeedEncoder::FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair)
     : datagram_size_(max_datagram_size),
+      flags_(offers_repair ? kOffersRepairFlag : 0),
       buffer_(get_max_datagram_count(datagram_size_) * datagram_size_),
       envelope_writer_(options) {}
 
 DatagramBatch FeedEncoder::encode_batch(FeedBatch& message) noexcept {
   std::size_t size = 0;
   do {
-    FeedDatagramHeader header{.session_start_ns = message.session_start_ns,
+    FeedDatagramHeader header{.header = {.type = MessageType::kFeedFrame, .flags = flags_},
+                              .session_start_ns = message.session_start_ns,
                               .first_sequence = message.first_sequence,
                               .feed_time_ns = message.feed_time_ns,
                               .is_backlog = message.feed_time_ns < message.session_start_ns ? 1U : 0U,

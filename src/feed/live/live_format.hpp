@@ -17,6 +17,8 @@ namespace furlong {
 
 inline constexpr std::int64_t kMinFeedTimeNs = 946'684'800 * kSecondNs;  // The year 2000.
 
+inline constexpr std::uint16_t kOffersRepairFlag = 1;  // In the envelope: the sender answers repair requests.
+
 // The payload is update_count updates: a packed frame in kFeedFrame, and Update structs in kFeedRecords.
 struct FeedDatagramHeader {
   WireHeader header{.type = MessageType::kFeedFrame};
@@ -44,10 +46,15 @@ enum class FeedDropReason : std::uint8_t {
 // The cause, and the remedy where there is one.
 [[nodiscard]] std::string_view describe_reason(FeedDropReason reason) noexcept;
 
+// `bytes` has passed FeedDecoder::decode_header.
+[[nodiscard]] inline bool has_repair_offer(std::span<const std::byte> bytes) noexcept {
+  return (read_unaligned<std::uint16_t>(bytes, offsetof(WireHeader, flags)) & kOffersRepairFlag) != 0;
+}
+
 class FeedEncoder {
  public:
   // Throws what the KeyStore throws.
-  FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size);
+  FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair = false);
 
   // Encodes as many updates as one send call carries, or a heartbeat, and removes them from `message`. The result is
   // valid until the next call.
@@ -55,6 +62,7 @@ class FeedEncoder {
 
  private:
   std::size_t datagram_size_;
+  std::uint16_t flags_;
   std::vector<std::byte> buffer_;
   EnvelopeWriter envelope_writer_;
   FrameEncoder frame_encoder_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -10,6 +11,8 @@
 #include "feed/live/clock_probe.hpp"
 #include "feed/live/line_arbiter.hpp"
 #include "feed/live/live_format.hpp"
+#include "feed/live/repair_client.hpp"
+#include "feed/live/repair_socket.hpp"
 #include "metrics/counters.hpp"
 #include "protocol/cluster_config.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -19,7 +22,8 @@ namespace furlong {
 // For line A and, if there is one, line B.
 [[nodiscard]] std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostConfig& host);
 
-// Receives the live feed on one or two lines. It opens if the interface of one is usable.
+// Receives the live feed on one or two lines, and repairs on a further socket for each. It opens if the interface of
+// one is usable.
 //
 // A message's arrival time is the start of the last receive call that found the socket drained, the earlier of the two
 // lines'. Unlike a kernel timestamp it is on get_time_ns(), so a step of the wall clock cannot make a price look fresh.
@@ -27,7 +31,8 @@ namespace furlong {
 class UdpSource final : public FeedSource {
  public:
   // `counters` may be null. Throws std::runtime_error.
-  UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters);
+  UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters,
+            std::size_t hold_capacity = LineArbiter::kDefaultCapacity);
 
   [[nodiscard]] const FeedBatch* poll(std::int64_t now_ns) noexcept override;
   [[nodiscard]] bool has_backlog() const noexcept override;
@@ -49,13 +54,31 @@ class UdpSource final : public FeedSource {
   }
 
  private:
+  // What a receive call returned, and the arbiter has not consumed.
+  struct DatagramQueue {
+    std::span<const ReceivedBatch> batches;
+    std::size_t offset = 0;  // In the first batch.
+
+    [[nodiscard]] bool is_empty() const noexcept { return batches.empty(); }
+    [[nodiscard]] std::span<const std::byte> get_datagram() const noexcept {
+      const DatagramBatch& batch = batches.front().batch;
+      return batch.bytes.subspan(offset, std::min(batch.datagram_size, batch.bytes.size() - offset));
+    }
+    void pop_datagram() noexcept {
+      offset += batches.front().batch.datagram_size;
+      if (offset < batches.front().batch.bytes.size()) return;
+      offset = 0;
+      batches = batches.subspan(1);
+    }
+  };
+
   struct Line {
     Counter datagram_counter{};
     std::int64_t arrival_bound_ns = 0;  // No later than the arrival of any datagram that the arbiter has not consumed.
     std::unique_ptr<UdpSocket> socket;
-    std::span<const ReceivedBatch> batches;  // Received, and not yet consumed by the arbiter.
-    std::size_t batch_offset = 0;
-    std::int64_t next_arrival_bound_ns = 0;  // Applies once `batches` is consumed.
+    std::unique_ptr<RepairSocket> repair_socket;
+    DatagramQueue datagrams;
+    std::int64_t next_arrival_bound_ns = 0;  // Applies once `datagrams` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
     bool has_new_data = false;               // In its last turn.
@@ -65,6 +88,15 @@ class UdpSource final : public FeedSource {
 
   void read_line(Line& line, std::int64_t now_ns) noexcept;
   void offer_datagrams(Line& line, std::int64_t now_ns) noexcept;
+  [[nodiscard]] bool is_sender(const Endpoint& source) const noexcept {
+    return std::ranges::find(sender_addresses_, source.address) != sender_addresses_.end();
+  }
+  // Reads the answers, and sends the next request if there is none.
+  void poll_repairs(std::int64_t now_ns) noexcept;
+  void offer_repair(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::int64_t get_arrival_bound_ns() const noexcept {
+    return std::min(lines_.front().arrival_bound_ns, lines_.back().arrival_bound_ns);
+  }
   void increment_counter(Counter counter) const noexcept {
     if (counters_ != nullptr) (*counters_)[counter].add();
   }
@@ -77,6 +109,10 @@ class UdpSource final : public FeedSource {
   std::int64_t max_deferral_ns_;
   std::optional<SenderClockProber> prober_;  // With FeedClock::kProbed.
   LineArbiter arbiter_;
+  FeedRepairClient repair_client_;
+  DatagramQueue repairs_;
+  std::size_t repair_line_index_ = 0;     // Of repairs_.
+  std::int64_t next_repair_poll_ns_ = 0;  // 0: the repair sockets may have more.
   std::vector<Line> lines_;
   std::size_t line_index_ = 0;  // Whose turn it is.
   std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kSender) + 1> drop_counts_{};

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,8 +21,8 @@ class FeedSink {
   // Called when there is nothing to send.
   virtual void poll() {}
   virtual void request_handover() {}
-  // The feed's clock is get_time_ns() + clock_offset_ns.
-  virtual void answer_clock_probes(std::int64_t /*session_start_ns*/, std::int64_t /*clock_offset_ns*/) {}
+  // The feed's clock is get_time_ns() + clock_offset_ns. Without that, clock probes get no reply.
+  virtual void answer_requests(std::int64_t /*session_start_ns*/, std::optional<std::int64_t> /*clock_offset_ns*/) {}
 
   [[nodiscard]] virtual bool is_ready() const { return true; }
   [[nodiscard]] virtual bool is_active() const { return false; }

@@ -143,16 +143,16 @@ void Feeder::run_idle_step() {
     send_message({}, now_ns_);
   } else {
     sink_.poll();
-    answer_clock_probes();
+    answer_requests();
     if (options_.idle_sleep_ns > 0) std::this_thread::sleep_for(std::chrono::nanoseconds(options_.idle_sleep_ns));
     read_clock();
   }
   if (now_ns_ - window_.begin_time_ns >= kPublisherWindowNs) append_window();
 }
 
-void Feeder::answer_clock_probes() {
-  if (!options_.answers_clock_probes) return;
-  sink_.answer_clock_probes(header_.session_start_ns, options_.wall_clock_offset_ns - clock_offset_ns_);
+void Feeder::answer_requests() {
+  const std::optional offset_ns = options_.wall_clock_offset_ns - clock_offset_ns_;
+  sink_.answer_requests(header_.session_start_ns, options_.answers_clock_probes ? offset_ns : std::nullopt);
 }
 
 std::int64_t Feeder::get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept {
@@ -166,8 +166,8 @@ void Feeder::send_message(std::span<const Update> updates, std::int64_t arrival_
   header_.last_send_time_ns = begin_time_ns;
   sink_.send({header_.session_start_ns, feed_count - updates.size() + 1, get_feed_time_ns(arrival_time_ns),
               arrival_time_ns + clock_offset_ns_, updates});
-  answer_clock_probes();
   read_clock();
+  answer_requests();  // After the clock, since the checker counts ages from the end of the send.
   if (header_.mode == FeederMode::kApi) return;  // The schedule gives the arrival times.
   send_times_.record_time(feed_count - updates.size() + 1, feed_count, begin_time_ns);
   if (sends_.empty() || now_ns_ - sends_.back().begin_time_ns > options_.send_time_resolution_ns) {

@@ -50,7 +50,7 @@ class Feeder {
   void send_due_updates();
   void record_batch(std::span<const std::int64_t> times_ns, std::int64_t previous_update_time_ns) noexcept;
   void run_idle_step();
-  void answer_clock_probes();
+  void answer_requests();
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t arrival_time_ns) const noexcept;
   void send_message(std::span<const Update> updates, std::int64_t arrival_time_ns);
   void append_window();

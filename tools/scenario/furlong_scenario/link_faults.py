@@ -31,6 +31,7 @@ PROBABILITY_SCALE = 1_000_000
 ETHERNET_HEADER_BYTES = 14  # Counters at an egress hook include it.
 RECOVERY_PORT_OFFSET = 3
 FEED_PORT_OFFSETS = (10, 11)  # Lines A and B.
+EPHEMERAL_PORTS = "32768-60999"  # Of a new network namespace. The feed's repairs and clock probes use them.
 
 
 @dataclass(frozen=True)
@@ -140,7 +141,7 @@ class LinkFaults:
         ports = {
             "live": f"{self.base_port}",
             "recovery": f"{self.base_port + 1}-{self.base_port + 4}",
-            "feed": ", ".join(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS),
+            "feed": ", ".join([*(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS), EPHEMERAL_PORTS]),
         }
         match = f"udp dport {{ {', '.join(ports[kind] for kind in set(traffic))} }}"
         if rule.series.group:

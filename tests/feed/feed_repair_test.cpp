@@ -1,0 +1,302 @@
+#include <map>
+#include <random>
+
+#include "feed/live/live_format.hpp"
+#include "feed/live/repair_client.hpp"
+#include "feed/live/repair_server.hpp"
+#include "feed/trace_helpers.hpp"
+
+namespace furlong {
+namespace {
+
+constexpr std::int64_t kStartNs = 1'700'000'000 * kSecondNs;  // The wall clock at virtual time 0.
+constexpr std::int64_t kStepNs = 100 * kMicrosecondNs;
+constexpr std::int64_t kHoldNs = 2 * kMillisecondNs;
+constexpr std::size_t kDatagramSize = 1472;
+constexpr Endpoint kSender{1, 1};
+constexpr Endpoint kPublisher{2, 2};
+
+using Bytes = std::vector<std::byte>;
+
+// One direction of a path, in virtual time.
+struct Link final : DatagramSink {
+  explicit Link(const std::int64_t& clock_ns) : now_ns(clock_ns) {}
+
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+    sent_bytes += batch.bytes.size();
+    visit_datagrams(batch, [&](std::span<const std::byte> bytes) {
+      last_datagram.assign(bytes.begin(), bytes.end());
+      if (random() % 100 >= loss_percent)
+        datagrams.emplace(now_ns + delay_ns + static_cast<std::int64_t>(random() % jitter_ns), last_datagram);
+    });
+    return batch.bytes.size();
+  }
+
+  [[nodiscard]] std::optional<Bytes> take_datagram() {
+    if (datagrams.empty() || datagrams.begin()->first > now_ns) return std::nullopt;
+    return std::move(datagrams.extract(datagrams.begin()).mapped());
+  }
+
+  const std::int64_t& now_ns;
+  std::mt19937_64 random;
+  std::int64_t delay_ns = kMillisecondNs;
+  std::uint64_t jitter_ns = 1;
+  std::uint64_t loss_percent = 0;
+  std::size_t sent_bytes = 0;
+  Bytes last_datagram;
+  std::multimap<std::int64_t, Bytes> datagrams;
+};
+
+// A sender and a publisher. Each update's source time is its sequence.
+struct FeedPath {
+  explicit FeedPath(std::size_t retained_bytes = 1U << 20U, std::size_t hold_capacity = 4096,
+                    std::int64_t listen_start_ns = 0)
+      : server(options, retained_bytes),
+        arbiter(
+            kHoldNs, [] { return kStartNs; }, hold_capacity, listen_start_ns) {}
+
+  // Without updates, a heartbeat.
+  void send_updates(std::size_t count) {
+    std::vector<Update> updates;
+    while (updates.size() != count)
+      updates.push_back(make_trade(0, static_cast<std::int64_t>(end_sequence + updates.size()), {}));
+    FeedBatch message{kStartNs, std::exchange(end_sequence, end_sequence + count), kStartNs + now_ns, 0, updates};
+    do {
+      const DatagramBatch batch = encoder.encode_batch(message);
+      line.send(kPublisher, batch);
+      server.retain_batch(batch, now_ns);
+    } while (!message.updates.empty());
+  }
+
+  void lose_updates(std::size_t count) {
+    const std::uint64_t loss_percent = std::exchange(line.loss_percent, 100);
+    send_updates(count);
+    line.loss_percent = loss_percent;
+  }
+
+  void run_steps(std::int64_t duration_ns, std::size_t updates_per_step = 0) {
+    for (const std::int64_t end_ns = now_ns + duration_ns; now_ns < end_ns; now_ns += kStepNs) {
+      if (now_ns >= sender_resume_ns) {
+        send_updates(updates_per_step);
+        while (const auto bytes = requests.take_datagram()) server.add_request(*bytes, kSender, answers);
+        server.send_repairs(now_ns);
+      }
+      if (now_ns >= publisher_resume_ns) poll_publisher();
+    }
+  }
+
+  // The arrival bound is the time of its previous poll.
+  void poll_publisher() {
+    FeedBatch datagram;
+    while (const auto bytes = answers.take_datagram()) {
+      client.add_status(0, *bytes, now_ns);
+      if (decoder.decode_datagram(*bytes, datagram) != FeedDropReason::kNone) continue;
+      client.record_repair(now_ns);
+      datagram.arrival_time_ns = arrival_bound_ns;
+      static_cast<void>(arbiter.add_datagram(datagram, now_ns, true));
+      take_messages();
+    }
+    bool is_blocked = false;
+    while (!is_blocked && !line.datagrams.empty() && line.datagrams.begin()->first <= now_ns) {
+      ASSERT_EQ(decoder.decode_datagram(line.datagrams.begin()->second, datagram), FeedDropReason::kNone);
+      client.record_offer(0, kSender, datagram.session_start_ns, now_ns);
+      datagram.arrival_time_ns = arrival_bound_ns;
+      is_blocked = arbiter.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
+      if (!is_blocked) line.datagrams.erase(line.datagrams.begin());
+      take_messages();
+    }
+    if (!is_blocked) arrival_bound_ns = now_ns;
+    take_messages();
+    if (const auto request = client.make_request(now_ns)) requests.send(request->destination, {request->bytes});
+  }
+
+  void take_messages() {
+    while (const FeedBatch* message = arbiter.take_message(now_ns)) {
+      if (message->updates.empty()) {
+        heartbeat_sequence = message->first_sequence;
+        continue;
+      }
+      // No later than its first copy would have arrived.
+      ASSERT_LE(message->arrival_time_ns,
+                message->feed_time_ns - kStartNs + line.delay_ns + static_cast<std::int64_t>(line.jitter_ns));
+      ASSERT_GE(message->first_sequence, next_sequence);
+      if (message->first_sequence != next_sequence) gaps.push_back({next_sequence, message->first_sequence});
+      next_sequence = message->first_sequence;
+      for (const Update& update : message->updates) ASSERT_EQ(update.source_time_ns, next_sequence++);
+    }
+  }
+
+  [[nodiscard]] bool is_complete() const { return next_sequence == end_sequence && gaps.empty(); }
+
+  std::int64_t now_ns = 0;
+  EnvelopeOptions options{
+      "test", std::make_shared<KeyStore>(kFeedKeyPurpose, "test", [] { return std::vector<SecretKey>(1); })};
+  Link line{now_ns};
+  Link requests{now_ns};
+  Link answers{now_ns};
+
+  FeedEncoder encoder{options, kDatagramSize, true};
+  FeedRepairServer server;
+  std::uint64_t end_sequence = 1;
+  std::int64_t sender_resume_ns = 0;
+
+  FeedDecoder decoder{options};
+  LineArbiter arbiter;
+  FeedRepairClient client{options, kDatagramSize, arbiter};
+  std::int64_t publisher_resume_ns = 0;
+  std::int64_t arrival_bound_ns = 0;
+  std::uint64_t next_sequence = 1;
+  std::uint64_t heartbeat_sequence = 0;
+  std::vector<Range> gaps;
+};
+
+class FeedRepairTest : public testing::Test, protected FeedPath {
+ protected:
+  FeedRepairTest() { run_steps(5 * kMillisecondNs); }
+};
+
+TEST_F(FeedRepairTest, HeartbeatRevealsATailLossAndDoesNotPassIt) {
+  lose_updates(500);
+  run_steps(2 * kMillisecondNs);
+  EXPECT_EQ(heartbeat_sequence, 1U);
+  run_steps(4 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+  EXPECT_EQ(heartbeat_sequence, 501U);
+}
+
+TEST(FeedRepair, FirstDatagramOfASessionIsRepaired) {
+  FeedPath path;
+  path.lose_updates(10);
+  path.run_steps(10 * kMillisecondNs);
+  EXPECT_TRUE(path.is_complete());
+}
+
+TEST_F(FeedRepairTest, SequencesThatWereNeverSentAreAGapWithoutTheAnswerTimeout) {
+  lose_updates(10);
+  end_sequence += 5;
+  lose_updates(10);
+  run_steps(8 * kMillisecondNs, 1);
+  EXPECT_THAT(gaps, testing::ElementsAre(Range{11, 16}));
+}
+
+TEST_F(FeedRepairTest, OverwrittenDatagramsAreOneGapAndCostNoRepair) {
+  lose_updates(1'000'000);
+  run_steps(4 * kMillisecondNs, 1);
+  EXPECT_THAT(gaps, testing::ElementsAre(Range{1, 1'000'001}));
+  EXPECT_EQ(answers.sent_bytes, sizeof(FeedRepairMessage));
+}
+
+TEST_F(FeedRepairTest, SilentSenderDelaysOnlyTheFirstGapUntilItAnswersAgain) {
+  requests.loss_percent = 100;
+  lose_updates(1);
+  run_steps(FeedRepairClient::kAnswerTimeoutNs - 10 * kMillisecondNs);
+  send_updates(1);
+  run_steps(5 * kMillisecondNs);
+  EXPECT_THAT(gaps, testing::IsEmpty());
+  run_steps(30 * kMillisecondNs);
+  EXPECT_THAT(gaps, testing::SizeIs(1));
+  requests.loss_percent = 0;
+  answers.delay_ns = 5 * kMillisecondNs;
+  lose_updates(1);
+  run_steps(2 * kHoldNs, 1);
+  EXPECT_THAT(gaps, testing::SizeIs(2));
+  run_steps(50 * kMillisecondNs, 1);
+  lose_updates(1);
+  run_steps(50 * kMillisecondNs, 1);
+  run_steps(5 * kMillisecondNs);
+  EXPECT_THAT(gaps, testing::SizeIs(2));
+  EXPECT_EQ(next_sequence, end_sequence);
+}
+
+TEST_F(FeedRepairTest, PauseOfThePublisherDoesNotCountAsTheSendersSilence) {
+  requests.loss_percent = 100;
+  lose_updates(1);
+  run_steps(5 * kMillisecondNs, 1);
+  publisher_resume_ns = now_ns + kSecondNs;
+  run_steps(kSecondNs);
+  requests.loss_percent = 0;
+  run_steps(30 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+}
+
+TEST(FeedRepair, PublisherThatStartsInsideASessionRequestsNoEarlierUpdate) {
+  FeedPath path(1U << 20U, 4096, 5 * kMillisecondNs);
+  path.lose_updates(10);
+  path.now_ns = path.arrival_bound_ns = 5 * kMillisecondNs;
+  path.run_steps(2 * kHoldNs, 1);
+  EXPECT_THAT(path.gaps, testing::ElementsAre(Range{1, 11}));
+  EXPECT_EQ(path.requests.sent_bytes, 0U);
+}
+
+TEST_F(FeedRepairTest, NoUpdateFromBeforeAResetIsRequested) {
+  run_steps(5 * kMillisecondNs, 1);
+  arbiter.forget_positions();
+  run_steps(10 * kMillisecondNs, 1);
+  run_steps(5 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+  EXPECT_EQ(requests.sent_bytes, 0U);
+}
+
+TEST_F(FeedRepairTest, ReplayedRedirectedAndForgedRequestsGetNoRepair) {
+  lose_updates(5000);
+  run_steps(10 * kMillisecondNs);
+  ASSERT_TRUE(is_complete());
+  const auto count_answer_bytes = [&](std::span<const std::byte> request, const Endpoint& source) {
+    Link sink(now_ns);
+    server.add_request(request, source, sink);
+    while (server.has_requests()) server.send_repairs(now_ns += kStepNs);
+    return sink.sent_bytes;
+  };
+  EXPECT_EQ(count_answer_bytes(requests.last_datagram, kSender), 0U);
+  FeedRepairRanges ranges;
+  FeedRepairCodec codec(options);
+  const FeedRepairMessage request = codec.decode_request(requests.last_datagram, ranges).value_or(FeedRepairMessage{});
+  const std::span<const std::byte> bytes = codec.encode_message(request, ranges.get_span());
+  EXPECT_LT(count_answer_bytes(bytes, {kSender.address, 9}), bytes.size());
+  EXPECT_LT(count_answer_bytes(bytes, {9, kSender.port}), bytes.size());
+  EXPECT_EQ(count_answer_bytes(FeedRepairCodec({"test"}).encode_message(request, ranges.get_span()), kSender), 0U);
+  EXPECT_GT(count_answer_bytes(bytes, kSender), 5000U);
+}
+
+TEST(FeedRepair, LongHoleIsRepairedWithinTheRateLimitAlsoWhenTheHoldIsFull) {
+  FeedPath path(16U << 20U, 64);
+  path.requests.delay_ns = path.answers.delay_ns = 0;
+  path.run_steps(5 * kMillisecondNs);
+  path.lose_updates(1'000'000);
+  const std::size_t lost_bytes = path.line.sent_bytes;
+  path.run_steps(10 * kMillisecondNs, 100);
+  EXPECT_LT(path.answers.sent_bytes, FeedRepairServer::kBytesPerSecond / 100 + 3 * kMaxBytesPerSend);
+  path.run_steps(200 * kMillisecondNs);
+  EXPECT_TRUE(path.is_complete());
+  EXPECT_LT(path.answers.sent_bytes, lost_bytes * 11 / 10);
+}
+
+TEST(FeedRepair, LossReorderingOutagesAndPausesCauseNoGap) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    std::mt19937_64 random(seed);
+    FeedPath path(4U << 20U, seed % 2 == 0 ? 256 : 8192);
+    path.run_steps(5 * kMillisecondNs);
+    const std::array links{&path.line, &path.requests, &path.answers};
+    const std::uint64_t loss_percent = random() % 30;
+    for (Link* link : links) {
+      link->random.seed(random());
+      link->delay_ns = static_cast<std::int64_t>(random() % (5 * kMillisecondNs));
+      link->jitter_ns = 1 + random() % kMillisecondNs;
+    }
+    for (int phase = 0; phase < 6; ++phase) {
+      const auto duration_ns =
+          static_cast<std::int64_t>(10 + random() % 290) * kMillisecondNs / (phase % 3 == 0 ? 1 : 5);
+      for (Link* link : links) link->loss_percent = phase % 2 == 0 && random() % 3 == 0 ? 100 : loss_percent;
+      if (phase % 2 == 0 && random() % 3 == 0) path.sender_resume_ns = path.now_ns + duration_ns;
+      if (random() % 3 == 0) path.publisher_resume_ns = path.now_ns + duration_ns;
+      path.run_steps(duration_ns, random() % 20);
+    }
+    path.run_steps(kSecondNs);
+    ASSERT_TRUE(path.is_complete() && !HasFailure())
+        << "seed=" << seed << " gap_count=" << path.gaps.size() << " next_sequence=" << path.next_sequence
+        << " end_sequence=" << path.end_sequence;
+  }
+}
+
+}  // namespace
+}  // namespace furlong
