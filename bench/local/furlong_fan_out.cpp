@@ -22,12 +22,14 @@ class FurlongSystem {
   struct Settings {
     std::uint64_t ring_slots = 0;
     bool replay_until_lapped = false;
+    bool is_updates_only = false;
     std::int64_t max_lag_us = 0;
     std::string directory = "/dev/shm";
 
     void add_to(CLI::App& app) {
       app.add_option("--ring-slots", ring_slots, "0: the default");
       app.add_flag("--replay-until-lapped", replay_until_lapped);
+      app.add_flag("--updates-only", is_updates_only, "A reader takes spans and keeps no state, as Aeron's does");
       app.add_option("--max-lag-us", max_lag_us, "0: the default");
       app.add_option("--directory", directory, "A tmpfs for the segments");
     }
@@ -106,9 +108,10 @@ class FurlongSystem::Source {
   Source(const FurlongSystem& system, int reader, UpdateChecker& checker)
       : subscriber_(make_options(system, reader)),
         checker_(checker),
+        is_updates_only_(system.settings_.is_updates_only),
         first_sequence_(get_opening_size(system.options_.instrument_count) + 1) {}
 
-  bool poll() { return subscriber_.poll(*this) != 0; }
+  bool poll() { return (is_updates_only_ ? subscriber_.poll(SpanHandler{*this}) : subscriber_.poll(*this)) != 0; }
   void wait() { subscriber_.wait(); }
   [[nodiscard]] bool is_live() const {
     return subscriber_.get_status() == Status::kLive && subscriber_.get_sequence() + 1 >= first_sequence_;
@@ -117,7 +120,8 @@ class FurlongSystem::Source {
 
   // The sum over all instruments shows an update that a snapshot missed or doubled.
   [[nodiscard]] std::optional<std::uint64_t> get_total_volume() const {
-    if (get_opening_size(subscriber_.get_instrument_count()) + 1 != first_sequence_) return std::nullopt;
+    if (is_updates_only_ || get_opening_size(subscriber_.get_instrument_count()) + 1 != first_sequence_)
+      return std::nullopt;
     std::uint64_t volume = 0;
     for (std::uint32_t handle = 0; handle < subscriber_.get_instrument_count(); ++handle) {
       volume += subscriber_.get_last_state({handle}).volume;
@@ -125,16 +129,27 @@ class FurlongSystem::Source {
     return volume;
   }
 
-  void on_update(const Update& update, const Delivery& delivery) noexcept {
-    if (delivery.sequence < first_sequence_) return;  // Of the opening.
-    checker_.check_update(update);
-    if (update.payload_words[0] + first_sequence_ != delivery.sequence) checker_.report_error();
-  }
+  void on_update(const Update& update, const Delivery& delivery) noexcept { check_update(update, delivery.sequence); }
   void on_snapshot(const Snapshot& snapshot) noexcept {
     if (snapshot.sequence >= first_sequence_) checker_.skip_to(snapshot.sequence + 1 - first_sequence_);
   }
 
  private:
+  struct SpanHandler {
+    Source& source;
+
+    void on_updates(const UpdateSpan& span) const noexcept {
+      for (const DeliveredUpdate& delivered : span.updates) source.check_update(delivered.update, delivered.sequence);
+    }
+    void on_snapshot(const Snapshot& snapshot) const noexcept { source.on_snapshot(snapshot); }
+  };
+
+  void check_update(const Update& update, std::uint64_t sequence) noexcept {
+    if (sequence < first_sequence_) return;  // Of the opening.
+    checker_.check_update(update);
+    if (update.payload_words[0] + first_sequence_ != sequence) checker_.report_error();
+  }
+
   // The feed gap that starts an unsequenced session, and the Sink's three updates for each instrument.
   static std::uint64_t get_opening_size(std::uint64_t instrument_count) { return 1 + 3 * instrument_count; }
 
@@ -142,7 +157,8 @@ class FurlongSystem::Source {
     SubscriberOptions options{.stream = kStream,
                               .directory = system.directory_.get_host_path(system.options_.get_reader_host(reader)),
                               .max_lag_ns = system.settings_.max_lag_us * kMicrosecondNs,
-                              .replay_until_lapped = system.settings_.replay_until_lapped};
+                              .replay_until_lapped = system.settings_.replay_until_lapped,
+                              .updates_only = system.settings_.is_updates_only};
     for (const std::uint32_t instrument_id : system.workload_.select_instruments(system.options_.subscribed_count)) {
       options.symbols.push_back(make_symbol_text(instrument_id));
     }
@@ -151,6 +167,7 @@ class FurlongSystem::Source {
 
   Subscriber subscriber_;
   UpdateChecker& checker_;
+  const bool is_updates_only_;
   const std::uint64_t first_sequence_;
 };
 

@@ -14,10 +14,11 @@ namespace furlong::bench {
 
 struct TrafficOptions {
   std::uint32_t instrument_count = 40'000;
-  bool is_uniform = false;            // Otherwise the ids have a Zipf distribution.
-  std::uint32_t user_kind_count = 0;  // If nonzero, every update is of a random user kind.
-  bool repeats_definitions = false;   // Every update repeats its instrument's definition.
-  bool has_long_events = false;       // Half of the updates, at random, end neither their event nor their message.
+  bool is_uniform = false;  // Otherwise the ids have a Zipf distribution.
+  std::uint32_t user_kind_count = 0;
+  bool updates_user_kinds = true;    // If there are any, every update is of a random user kind.
+  bool repeats_definitions = false;  // Every update repeats its instrument's definition.
+  bool has_long_events = false;      // Half of the updates, at random, end neither their event nor their message.
 };
 
 // An endless stream of updates, by default quotes and 10% trades.
@@ -34,7 +35,8 @@ class Traffic {
     std::discrete_distribution<std::uint32_t> ranks(weights.begin(), weights.end());
     for (std::uint32_t& header : headers_) {
       UpdateKind kind = random() % 10 == 0 ? UpdateKind::kTrade : UpdateKind::kQuote;
-      if (options.user_kind_count != 0) kind = get_user_kind(random() % options.user_kind_count);
+      if (options.user_kind_count != 0 && options.updates_user_kinds)
+        kind = get_user_kind(random() % options.user_kind_count);
       if (options.repeats_definitions) kind = UpdateKind::kDefinition;
       header = ids_by_rank[ranks(random)] << 8U | static_cast<std::uint32_t>(kind);
       if (options.has_long_events && random() % 2 == 0) header |= kPartialBit;

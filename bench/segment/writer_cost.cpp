@@ -30,11 +30,13 @@ const std::map<std::string, TrafficOptions> kWorkloads{
     {"uniform", {.instrument_count = 1'500'000, .is_uniform = true}},
     {"user-1", {.is_uniform = true, .user_kind_count = 1}},
     {"user-11", {.is_uniform = true, .user_kind_count = 11}},
+    {"quotes-4", {.user_kind_count = 4, .updates_user_kinds = false}},
+    {"quotes-11", {.user_kind_count = 11, .updates_user_kinds = false}},
     {"definitions", {.is_uniform = true, .repeats_definitions = true}},
 };
 
 struct Settings {
-  std::vector<std::string> workloads{"zipf", "events", "uniform", "user-1", "user-11", "definitions"};
+  std::vector<std::string> workloads{"zipf", "events", "uniform", "user-1", "user-11", "quotes-11", "definitions"};
   std::vector<std::string> stages{"stores", "ring", "table", "writer"};
   std::vector<std::uint64_t> batch_sizes{1, 8, 36, 300};
   int reader_count = 0;
@@ -106,10 +108,18 @@ class RingStage {
     const auto get_update = [&](std::uint64_t index) { return TimedUpdateView{updates[index], 1}; };
     const auto get_key = [](std::uint64_t /*index*/, const Update& update) { return update.instrument_id + 1; };
     while (!updates.empty()) {
-      updates = updates.subspan(call_with_widest_vectors([&](auto width) {
-        return writer_.append_run<width>(std::min(updates.size(), writer_.get_max_run_size()), writer_.get_position(),
-                                         get_update, get_key);
-      }));
+      const std::uint64_t max_count = std::min(updates.size(), writer_.get_max_run_size());
+      std::uint64_t count = 0;
+#if defined(FURLONG_HAS_LINE_GROUPS)
+      if (max_count >= kGroupSize && can_use_line_groups())
+        count = writer_.append_groups(max_count, writer_.get_position(), UINT32_MAX, get_update).count;
+#endif
+      if (count == 0) {
+        count = call_with_widest_vectors([&](auto width) {
+          return writer_.append_run<width>(max_count, writer_.get_position(), get_update, get_key);
+        });
+      }
+      updates = updates.subspan(count);
       writer_.commit();
     }
   }
@@ -135,19 +145,19 @@ class TableStage {
   }
 
   void write_batch(std::span<const Update> updates) noexcept {
-    const TableWriter::Prefetcher table = writer_->get_prefetcher();
     for (std::size_t first_index = 0; first_index < updates.size(); first_index += kLag) {
       std::uint64_t position = position_;
       for (const Update& update : updates.subspan(first_index, std::min(kLag, updates.size() - first_index))) {
-        table.prefetch_row(update.instrument_id, update.kind);
         RecordLine& record = staged_[position++ % staged_.size()];
         WordLine<kPortableWidth>::load<sizeof(Update) / 8>(&update).store<kWordsPerLine>(&record);
         record.sequence = position;
       }
       position_ = position;
       while (writer_->get_position() + kLag < position) {
-        const auto records = std::span(staged_).subspan(writer_->get_position() % staged_.size());
-        writer_->apply_records(records.first(std::min(records.size(), position - kLag - writer_->get_position())));
+        const std::uint64_t begin = writer_->get_position();
+        const std::uint64_t count = std::min(kLag - begin % kLag, position - kLag - begin);
+        writer_->apply_records(std::span(staged_).subspan(begin % staged_.size(), count),
+                               std::span(staged_).subspan((begin + kLag) % staged_.size(), count));
       }
     }
   }
@@ -239,6 +249,9 @@ int main(int argc, char** argv) try {
   app.add_option("--readers", settings.reader_count, "Threads that poll the ring, each on a CPU of its own");
   app.add_option("--rounds", settings.round_count)->check(CLI::PositiveNumber);
   app.add_option("--idle-ns", settings.idle_ns, "Time in system calls before each batch, which is then timed alone");
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  app.add_flag_callback("--no-avx512", [] { furlong::is_avx512_enabled = false; });
+#endif
   CLI11_PARSE(app, argc, argv);
   const std::vector<int> cpus = list_cpus_descending();
   pin_to_cpu(cpus.front());

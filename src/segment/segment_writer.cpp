@@ -177,9 +177,13 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
 
 void SegmentWriter::commit() noexcept {
   const std::uint64_t cursor = ring_writer_.get_position();
-  if (ring_writer_.get_cursor() == cursor) return;
+  const std::uint64_t previous_cursor = ring_writer_.get_cursor();
+  if (previous_cursor == cursor) return;
   ring_writer_.commit();
   if (update_signal_ != nullptr) update_signal_->report_position(state_.next_sequence);
+  // After a flush, the table has passed the records with which it would have prefetched these.
+  if (const std::uint64_t end = table_writer_.get_position() + kMaxTableLag; previous_cursor < end) [[unlikely]]
+    prefetch_rows(previous_cursor, std::min(cursor, end));
   if (cursor >= next_checkpoint_position_) [[unlikely]] {
     advance_table(cursor);
     write_checkpoint();
@@ -189,9 +193,21 @@ void SegmentWriter::commit() noexcept {
   }
 }
 
+[[gnu::noinline]] void SegmentWriter::prefetch_rows(std::uint64_t begin, std::uint64_t end) const noexcept {
+  const TableWriter::Prefetcher table = table_writer_.get_prefetcher();
+  for (std::uint64_t position = begin; position < end; ++position) {
+    const Update& update = ring_writer_.get_staged_record(position).update;
+    table.prefetch_row(update.instrument_id, update.kind);
+  }
+}
+
 void SegmentWriter::advance_table(std::uint64_t end) noexcept {
-  while (table_writer_.get_position() < end)
-    table_writer_.apply_records(ring_writer_.get_staged_records(table_writer_.get_position(), end));
+  while (table_writer_.get_position() < end) {
+    const std::uint64_t position = table_writer_.get_position();
+    const auto later_records = ring_writer_.get_staged_records(position + kMaxTableLag, end + kMaxTableLag);
+    const auto records = ring_writer_.get_staged_records(position, position + later_records.size());
+    table_writer_.apply_records(records, later_records.first(records.size()));
+  }
 }
 
 bool SegmentWriter::has_intact_former_symbols() const noexcept {

@@ -97,8 +97,7 @@ class SegmentWriter : public SegmentView {
       const auto get_run_update = [=](std::uint64_t offset) -> decltype(auto) { return get_update(index + offset); };
       std::uint64_t count = 0;
       if (max_count > 1 && is_plain(timed.update.kind)) {  // A single update is not worth a run's set-up.
-        count =
-            call_with_widest_vectors([&](auto width) { return append_run<width, false>(max_count, get_run_update); });
+        count = append_plain_updates(max_count, get_run_update);
       } else if (max_count > 1 && timed.update.kind == UpdateKind::kDefinition) {
         count =
             call_with_widest_vectors([&](auto width) { return append_run<width, true>(max_count, get_run_update); });
@@ -132,11 +131,36 @@ class SegmentWriter : public SegmentView {
  private:
   static constexpr std::uint64_t kSymbolPrefetchDistance = 32;
   static constexpr std::uint64_t kSlotPrefetchDistance = 64;
-  // The table trails the cursor by up to this many records, so that its cache misses are over before it is written. A
-  // store that misses would hold up the stores of the next slots.
+  // The table trails the cursor by about this many records, and prefetches as far ahead, so that its cache misses are
+  // over before it is written. A store that misses would hold up the stores of the next slots.
   static constexpr std::uint64_t kMaxTableLag = 64;
   static_assert(kMaxTableLag <= RingWriter::kMaxLag);
 
+  // Appends some of the leading plain updates of known ids, and returns their number.
+  template <typename GetUpdate>
+  std::uint64_t append_plain_updates(std::uint64_t max_count, GetUpdate get_update) noexcept {
+#if defined(FURLONG_HAS_LINE_GROUPS)
+    if (max_count >= kGroupSize && can_use_line_groups()) {
+      if (const std::uint64_t count = append_groups(max_count, get_update); count != 0) return count;
+      max_count = kGroupSize;
+    }
+#endif
+    return call_with_widest_vectors([&](auto width) { return append_run<width, false>(max_count, get_update); });
+  }
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  template <typename GetUpdate>
+  [[FURLONG_AVX512, gnu::flatten]] std::uint64_t append_groups(std::uint64_t max_count, GetUpdate get_update) noexcept {
+    const auto [count, partial_count] =
+        ring_writer_.append_groups(max_count, state_.next_sequence, state_.instrument_count, get_update);
+    advance_state(count, partial_count);
+    return count;
+  }
+#endif
+  // Accounts for the run that was just appended.
+  void advance_state(std::uint64_t count, std::uint64_t partial_count) noexcept {
+    const std::uint64_t position = state_.ring_position;
+    if (count != 0) state_.advance_run(ring_writer_.get_staged_records(position, position + count), partial_count);
+  }
   // Appends up to max_count updates, and returns their number. It stops at one that is not a plain update of a known id
   // or, with TakesDefinitions, a repeated definition or a new listing. Without them, the loop fits the registers.
   template <std::size_t Width, bool TakesDefinitions, typename GetUpdate>
@@ -159,9 +183,7 @@ class SegmentWriter : public SegmentView {
     const auto get_key = [&](std::uint64_t index, const Update& update) {
       const std::uint32_t instrument_id = update.instrument_id;
       std::uint32_t key = instrument_id + 1;
-      if (is_plain(update.kind) && instrument_id < instrument_count) [[likely]] {
-        table.prefetch_row(instrument_id, update.kind);
-      } else {
+      if (!is_plain(update.kind) || instrument_id >= instrument_count) [[unlikely]] {
         if (!TakesDefinitions || update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
         prefetch_definitions(index);
         if (!is_repeated_definition(update)) {
@@ -174,9 +196,8 @@ class SegmentWriter : public SegmentView {
       partial_count += continues_message(update) ? 1 : 0;
       return key;
     };
-    const std::uint64_t position = state_.ring_position;
     const std::uint64_t count = ring_writer_.append_run<Width>(max_count, state_.next_sequence, get_update, get_key);
-    if (count != 0) state_.advance_run(ring_writer_.get_staged_records(position, position + count), partial_count);
+    advance_state(count, partial_count);
     return count;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
@@ -185,7 +206,6 @@ class SegmentWriter : public SegmentView {
     if ((is_plain(update.kind) && update.instrument_id < state_.instrument_count) || is_repeated_definition(update))
         [[likely]] {
       ring_writer_.append_record(update, sequence, origin_time_ns, update.instrument_id + 1);
-      table_writer_.get_prefetcher().prefetch_row(update.instrument_id, update.kind);
       state_.skip_plain(position, sequence, origin_time_ns);
       state_.apply_feed_step(get_feed_step(update), sequence);
       state_.apply_event_step(update, sequence);
@@ -222,6 +242,7 @@ class SegmentWriter : public SegmentView {
   // Readers see a gap, and the segment has no table until install().
   void discard_table() noexcept;
   void append_first_record(const Update& update) noexcept;
+  void prefetch_rows(std::uint64_t begin, std::uint64_t end) const noexcept;
   void advance_table(std::uint64_t end) noexcept;
   [[nodiscard]] bool has_intact_former_symbols() const noexcept;
   void write_checkpoint() noexcept;

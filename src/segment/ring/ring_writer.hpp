@@ -9,7 +9,7 @@
 
 namespace furlong {
 
-// The one writer of a ring's slots, id index and cursor. It gives no meaning to a record, never waits, and loads
+// The one writer of a ring's slots, id index and cursor. It keeps no stream state, never waits, and loads
 // nothing that a reader stores.
 //
 // Invariant:
@@ -105,11 +105,15 @@ class RingWriter : public RingView {
   }
 
 #if defined(FURLONG_HAS_LINE_GROUPS)
-  // append_run for whole groups, with each instrument id plus one as the key. filter.accept_group(headers) gets the
-  // first word of each update. It stops at a group that is not accepted, or that has a word with its top bit.
-  template <typename GetUpdate, typename Filter>
-  [[FURLONG_AVX512]] std::uint64_t append_groups(std::uint64_t max_count, std::uint64_t first_sequence,
-                                                 GetUpdate get_update, Filter& filter) noexcept {
+  struct GroupRun {
+    std::uint64_t count;
+    std::uint64_t partial_count;  // Of the updates that continue their message.
+  };
+  // append_run for whole groups of plain updates with ids below instrument_count, whose key is the id plus one. It also
+  // stops at a group in which a word has its top bit.
+  template <typename GetUpdate>
+  [[FURLONG_AVX512]] GroupRun append_groups(std::uint64_t max_count, std::uint64_t first_sequence,
+                                            std::uint64_t instrument_count, GetUpdate get_update) noexcept {
     using Keys [[gnu::vector_size(32), gnu::may_alias, gnu::aligned(4)]] = std::uint32_t;
     constexpr std::uint8_t kSequenceLane = 1U << offsetof(Record, sequence) / 8;
     constexpr std::uint8_t kOriginLane = 1U << offsetof(Record, origin_time_ns) / 8;
@@ -120,6 +124,7 @@ class RingWriter : public RingView {
     const Slot::Lap lap = get_slot_lap(position);
     WordOctet sequence = broadcast_word(first_sequence, kSequenceLane);
     std::uint64_t count = 0;
+    std::uint64_t partial_count = 0;
     for (LineGroup group; max_count - count >= kGroupSize; count += kGroupSize) {
 #pragma GCC unroll 8
       for (std::size_t index = 0; index < kGroupSize; ++index) {
@@ -128,15 +133,16 @@ class RingWriter : public RingView {
             load_lanes(sequence | broadcast_word(timed.origin_time_ns, kOriginLane), kSequenceLane - 1, &timed.update);
         sequence += broadcast_word(1, kSequenceLane);
       }
-      const WordOctet headers = group.get_column<0>();
-      if (get_top_bits(group.merge_lines()) != 0 || !filter.accept_group(headers)) [[unlikely]]
+      const HeaderColumns headers(group.get_column<0>());
+      if (get_top_bits(group.merge_lines()) != 0 || !headers.are_plain(instrument_count)) [[unlikely]]
         break;
       Slot::write_group(slots + count, position + count, lap, group);
       group.store_lines(staged + count);
-      *reinterpret_cast<Keys*>(keys + count) = __builtin_convertvector(headers, Keys) + 1;
+      *reinterpret_cast<Keys*>(keys + count) = __builtin_convertvector(headers.instrument_ids, Keys) + 1;
+      partial_count += std::popcount(find_nonzero_lanes(headers.feed_steps));
     }
     position_ = position + count;
-    return count;
+    return {count, partial_count};
   }
 #endif
 

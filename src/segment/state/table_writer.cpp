@@ -38,19 +38,24 @@ class RowChange {
 
   // Replaces the four words at `offset` of the row, which the checksum covers, and nothing else but the sequence.
   void replace_value(std::size_t offset, const WordQuad& value, std::uint64_t sequence) noexcept {
+    // Every load precedes the stores, which may alias it, and the stores to one cache line are consecutive.
+    const std::uint64_t previous_sequence = entry_.state.sequence;
+    const std::uint64_t previous_checksum = entry_.checksum;
     WordQuad words;
     std::memcpy(&words, &get_field(entry_, offset), sizeof(words));
     store_shared_quad(log_.value.data(), words);
-    SharedStore{}(log_.entry.state.sequence, entry_.state.sequence);
-    SharedStore{}(log_.entry.checksum, entry_.checksum);
+    SharedStore{}(log_.entry.state.sequence, previous_sequence);
+    SharedStore{}(log_.entry.checksum, previous_checksum);
     words ^= value;
     constexpr WordQuad kRotations{0, 19, 38, 57};
     words = words << kRotations | words >> (-kRotations & 63);
     const WordPair pair = WordPair{words[0], words[1]} ^ WordPair { words[2], words[3] };
-    begin(sequence);
-    checksum_ ^= get_checksum_term(pair[0] ^ pair[1], offset / 8);
-    store_value(offset, value);
+    checksum_ = previous_checksum ^ get_checksum_term(previous_sequence ^ sequence, kSequenceIndex) ^
+                get_checksum_term(pair[0] ^ pair[1], offset / 8);
+    begin_write(shared_entry_.state.sequence);
+    store_shared_quad(&get_field(shared_entry_, offset), value);
     end(sequence);
+    std::memcpy(&get_field(entry_, offset), &value, sizeof(value));
   }
 
   // For any update. `rows` gives the row's layout.
@@ -84,10 +89,10 @@ class RowChange {
     begin_write(shared_entry_.state.sequence);
   }
   void end(std::uint64_t sequence) noexcept {
-    entry_.state.sequence = sequence;
-    entry_.checksum = checksum_;
     SharedStore{}(shared_entry_.checksum, checksum_);
     end_write(shared_entry_.state.sequence, sequence);
+    entry_.state.sequence = sequence;
+    entry_.checksum = checksum_;
   }
 
   template <typename Field>
@@ -122,10 +127,13 @@ class RowChange {
 
 // Applies the leading records that replace a valid quote, trade or user value, or repeat a valid symbol, and so
 // change no flag of their entry. Returns their number. For those, it is a faster form of apply_fields.
-std::size_t replace_values(std::span<const RecordLine> records, const TableRows rows, std::byte* shared_bytes,
-                           ChangeLog& log, const detail::FeedGapMark feed_gap) noexcept {
+std::size_t replace_values(std::span<const RecordLine> records, const RecordLine* later_record, const TableRows rows,
+                           std::byte* shared_bytes, ChangeLog& log, const detail::FeedGapMark feed_gap) noexcept {
+  const TableWriter::Prefetcher prefetcher{reinterpret_cast<std::uintptr_t>(rows.bytes),
+                                           reinterpret_cast<std::uintptr_t>(shared_bytes), rows.row_size};
   const RecordLine* record = records.data();
-  for (const RecordLine* const end = record + records.size(); record != end; ++record) {
+  for (const RecordLine* const end = record + records.size(); record != end; ++record, ++later_record) {
+    prefetcher.prefetch_row(later_record->update.instrument_id, later_record->update.kind);
     const Update& update = record->update;
     if (update.instrument_id >= rows.row_count) [[unlikely]]
       break;
@@ -183,13 +191,15 @@ void TableWriter::grow_rows(std::uint64_t row_count) noexcept {
   while (rows_.row_count < row_count) new (&rows.get_entry(rows_.row_count++)) TableEntry;
 }
 
-void TableWriter::apply_records(std::span<const RecordLine> records) noexcept {
+void TableWriter::apply_records(std::span<const RecordLine> records,
+                                std::span<const RecordLine> later_records) noexcept {
   position_ += records.size();
   while (true) {
     records = records.subspan(call_with_widest_vectors([&](auto /*width*/) {
       TableRows rows = rows_;
       rows.row_count = instrument_count_;
-      return replace_values(records, rows, shared_rows_.bytes, *log_, feed_gap_);
+      return replace_values(records, later_records.last(records.size()).data(), rows, shared_rows_.bytes, *log_,
+                            feed_gap_);
     }));
     if (records.empty()) return;
     if (const Record& record = records.front(); prepare_entry(record)) {

@@ -61,7 +61,10 @@ class TableWriter {
   }
 
   // `records` are the ring's from get_position() on. Ids are below the table's capacity.
-  void apply_records(std::span<const RecordLine> records) noexcept;
+  void apply_records(std::span<const RecordLine> records) noexcept { apply_records(records, records); }
+  // Also prefetches the row of one of later_records, which has the same size and any content, with each record. The
+  // cache misses then overlap this work. In a loop of their own, the processor would wait for them or drop some.
+  void apply_records(std::span<const RecordLine> records, std::span<const RecordLine> later_records) noexcept;
   // For the next record that moves_symbol: the id that had the symbol.
   void set_ended_id(std::uint32_t instrument_id) noexcept { ended_id_ = instrument_id; }
   // The records up to `position` change no row.
