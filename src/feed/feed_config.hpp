@@ -36,7 +36,8 @@ struct GeneratorConfig {
   std::uint32_t max_listing_count = 1000;
 };
 
-inline constexpr std::int64_t kDefaultRefreshCycleNs = kSecondNs;  // Of a live feed.
+// Of a live feed. It is no duration: RefreshCycle then derives the period from the number of instruments and the rate.
+inline constexpr std::int64_t kDefaultRefreshCycleNs = -1;
 
 enum class FeedSourceKind : std::uint8_t { kGenerator, kFile, kUdp };
 

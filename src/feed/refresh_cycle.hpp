@@ -4,15 +4,21 @@
 #include <cstdint>
 #include <vector>
 
+#include "feed/feed_config.hpp"
 #include "feed/files/market_table.hpp"
 
 namespace furlong {
 
 // Follows a feed's entries, and restates its instruments one by one between events, evenly over cycle_ns.
+//
+// With kDefaultRefreshCycleNs, a cycle takes kMinDefaultCycleNs if the rate allows that: one instrument for each
+// kIdleIntervalNs, plus one for each kEntriesPerRefresh entries. So the schedule depends only on the entries and times.
 class RefreshCycle {
  public:
   // No page fault delays an entry with an id below max_instruments.
-  RefreshCycle(std::int64_t cycle_ns, std::uint32_t max_instruments) : cycle_ns_(static_cast<double>(cycle_ns)) {
+  RefreshCycle(std::int64_t cycle_ns, std::uint32_t max_instruments)
+      : cycle_ns_(cycle_ns == kDefaultRefreshCycleNs ? kMinDefaultCycleNs : static_cast<double>(cycle_ns)),
+        idle_interval_ns_(cycle_ns == kDefaultRefreshCycleNs ? kIdleIntervalNs : 0) {
     if (max_instruments != 0) table_.set_state(max_instruments - 1, {});
     defined_ids_.reserve(max_instruments);
     is_listed_.resize(max_instruments);
@@ -21,6 +27,7 @@ class RefreshCycle {
   // time_ns does not decrease.
   void apply_entry(const Update& entry, std::int64_t time_ns) {
     if (!is_marker(entry.kind)) is_inside_event_ = detail::has_continuing_flags(entry);
+    entry_credit_ = std::min(entry_credit_ + 1, kMaxEntryCredit);
     const bool is_new = entry.kind == UpdateKind::kDefinition && !is_listed(entry.instrument_id);
     if (!table_.is_live() || (is_new && defined_ids_.empty())) position_ns_ = static_cast<double>(time_ns);
     if (is_new) {
@@ -33,13 +40,15 @@ class RefreshCycle {
 
   // Before an entry with time_ns. A refresh would end an event early.
   [[nodiscard]] bool is_refresh_due(std::int64_t time_ns) const noexcept {
-    return (static_cast<double>(time_ns) - position_ns_) * static_cast<double>(defined_ids_.size()) >= cycle_ns_ &&
+    const double elapsed_ns = static_cast<double>(time_ns) - position_ns_;
+    return elapsed_ns * static_cast<double>(defined_ids_.size()) >= cycle_ns_ && elapsed_ns >= get_min_interval_ns() &&
            !is_inside_event_ && table_.is_live();
   }
 
   // Emits the next instrument, and returns the time at which it was due. There must be an instrument.
   std::int64_t refresh_instrument(const EmitFunction& emit) {
-    position_ns_ += cycle_ns_ / static_cast<double>(defined_ids_.size());
+    position_ns_ += std::max(cycle_ns_ / static_cast<double>(defined_ids_.size()), get_min_interval_ns());
+    entry_credit_ -= std::min(entry_credit_, kEntriesPerRefresh);
     if (next_index_ == defined_ids_.size()) next_index_ = 0;
     // Only a kTrade could restate a trade without the volume, and readers take that kind for a new trade.
     const std::uint32_t instrument_id = defined_ids_[next_index_++];
@@ -54,7 +63,7 @@ class RefreshCycle {
     position_ns_ = std::max(position_ns_, static_cast<double>(time_ns) - cycle_ns_);
   }
 
-  // How many instruments become due in duration_ns.
+  // How many instruments can become due in duration_ns.
   [[nodiscard]] std::size_t count_refreshes(std::int64_t duration_ns) const noexcept {
     return static_cast<std::size_t>(static_cast<double>(defined_ids_.size()) * static_cast<double>(duration_ns) /
                                     cycle_ns_);
@@ -63,9 +72,19 @@ class RefreshCycle {
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return defined_ids_.size(); }
 
  private:
+  static constexpr double kMinDefaultCycleNs = kSecondNs;
+  static constexpr double kIdleIntervalNs = kMinDefaultCycleNs / 50'000;
+  static constexpr std::uint32_t kEntriesPerRefresh = 32;  // A refresh has about four updates, so it adds an eighth.
+  static constexpr std::uint32_t kMaxEntryCredit = 1U << 16U;  // More than one call of a sender usually has.
+
+  [[nodiscard]] double get_min_interval_ns() const noexcept {
+    return idle_interval_ns_ * (kEntriesPerRefresh - std::min(entry_credit_, kEntriesPerRefresh)) / kEntriesPerRefresh;
+  }
   [[nodiscard]] bool is_listed(std::uint32_t id) const noexcept { return id < is_listed_.size() && is_listed_[id]; }
 
   double cycle_ns_;
+  double idle_interval_ns_;
+  std::uint32_t entry_credit_ = 0;  // Entries that no refresh has counted yet.
   MarketTable table_;
   std::vector<std::uint32_t> defined_ids_;  // Each once, also if it has lost its symbol and got another.
   std::vector<bool> is_listed_;             // By id.

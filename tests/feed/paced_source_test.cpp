@@ -1,5 +1,6 @@
 #include <random>
 
+#include "feed/feed_config.hpp"
 #include "feed/files/block_writer.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "feed/trace_helpers.hpp"
@@ -115,6 +116,25 @@ TEST(RefreshingTrace, RepairsAnyLossWithinOneCycleAndChangesNoState) {
       ASSERT_EQ(block.updates[index].flags & kRefreshFlag, 0);
     }
   }
+}
+
+// The instruments that the default cycle restates in the second half of a second, after a generator's opening.
+std::int64_t count_default_refreshes(std::uint32_t instrument_count, double rate) {
+  const GeneratorConfig config{
+      .instrument_count = instrument_count, .duration_ns = kSecondNs, .rate = rate, .listings_per_second = 0};
+  RefreshingTrace trace(std::make_unique<Generator>(config), kDefaultRefreshCycleNs, instrument_count);
+  std::int64_t refresh_count = 0;
+  visit_trace(trace, [&](std::int64_t time_ns, const Update& update) {
+    if (time_ns >= kSecondNs / 2 && time_ns < kSecondNs && update.kind == UpdateKind::kDefinition) ++refresh_count;
+  });
+  return refresh_count;
+}
+
+TEST(RefreshingTrace, DefaultCycleTakesASecondUnlessThatExceedsItsShareOfTheRate) {
+  EXPECT_NEAR(count_default_refreshes(40'000, 100), 20'000, 100);
+  EXPECT_NEAR(count_default_refreshes(40'000, 2e6), 20'000, 100);
+  EXPECT_NEAR(count_default_refreshes(200'000, 100), 25'000, 100);
+  EXPECT_NEAR(count_default_refreshes(200'000, 1.6e6), 50'000, 1000);
 }
 
 TEST(RefreshingTrace, DoesNotRestateWhatAFeedGapInvalidated) {
