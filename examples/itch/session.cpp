@@ -64,7 +64,6 @@ void Session::publish_message(std::uint64_t sequence, std::string_view message, 
     updates = normalizer_.apply_message(message);
   } else if (feed_time_ns_ == furlong::kNoFeedTime) {
     // An empty message has its predecessor's time, which a snapshot does not state. The snapshot also holds after it.
-    publisher_.publish_feed_gap();
     return load_snapshot(sequence + 1);
   }
   log_refusal(publisher_.publish_message({.session_start_ns = times_.start_ns,

@@ -40,7 +40,8 @@ bool is_valid_request(const RequestMessage& request) noexcept {
 
 // False for a type, a purpose or a reason that a later release has added.
 bool is_supported(MessageType type, std::span<const std::byte> datagram) noexcept {
-  if (type == MessageType::kProbe) return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kReceipt;
+  if (type == MessageType::kProbe)
+    return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kStatedLoss;
   if (type == MessageType::kStatus) return decode_fixed_part<StatusMessage>(datagram).reason <= StatusReason::kQueued;
   return type >= MessageType::kLive && type <= MessageType::kSnapshotRequest;
 }
@@ -166,7 +167,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
     case MessageType::kProbe: {
       const auto probe = decode_fixed_part<ProbeMessage>(datagram);
       return datagram.size() >= kMinRequestSize && probe.feed_generation < kMaxSequence &&
-             is_valid_time(probe.send_time_ns);
+             probe.feed_sequence < kMaxSequence && is_valid_time(probe.send_time_ns);
     }
     case MessageType::kStatus:
       return is_valid_status(decode_fixed_part<StatusMessage>(datagram));

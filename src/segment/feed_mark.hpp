@@ -19,7 +19,7 @@ struct FeedMark {
   // 1 if the publisher has passed next_sequence without a message, so the mark stays until the feed's next one.
   std::uint32_t is_trailing = 0;
   std::uint16_t is_late = 0;          // 1 if the excess delay was over half of max_age. It outlasts the publisher.
-  std::uint16_t has_event_flags = 0;  // 1 if a message before next_sequence has marked the end of an event.
+  std::uint16_t has_stated_loss = 0;  // 1 if a handler has stated a loss in the session.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
@@ -36,7 +36,7 @@ struct FeedMark {
 
   [[nodiscard]] Update make_record() const noexcept {
     Update record{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns};
-    record.payload_words = {next_sequence, is_trailing, is_late | std::uint64_t{has_event_flags} << 16U};
+    record.payload_words = {next_sequence, is_trailing, is_late | std::uint64_t{has_stated_loss} << 16U};
     return record;
   }
   [[nodiscard]] static FeedMark from_record(const Update& record) noexcept {

@@ -96,7 +96,8 @@ enum class ProbePurpose : std::uint8_t {
   kWitness,
   kLossReport,        // To a sender: this host lost loss_percent of the live updates in the last kLossReportIntervalNs.
   kCongestionReport,  // To a sender: live data that repeats updates keeps waiting in a queue.
-  kReceipt,  // To a sender: its fragment of send_time_ns has arrived through the host whose address is the nonce.
+  kReceipt,     // To a sender: its fragment of send_time_ns has arrived through the host whose address is the nonce.
+  kStatedLoss,  // To a publisher: a handler has stated a loss at feed_sequence of the session that is the nonce.
 };
 
 inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
@@ -114,6 +115,7 @@ struct ProbeMessage {
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
   std::array<std::uint8_t, 6> padding{};
+  std::uint64_t feed_sequence = 0;
 };
 
 enum class StatusReason : std::uint8_t {
@@ -162,7 +164,7 @@ struct StatusMessage {
         status.feed_generation, status.next_sequence, status.origin_time_ns, status.feed_position.session_id,
         status.feed_position.next_sequence, status.feed_position.partial_update_count, status.coverage.lacks_snapshot,
         status.coverage.complete_from, status.feed_mark.feed_time_ns, status.feed_mark.next_sequence,
-        status.feed_mark.is_trailing, status.feed_mark.is_late, status.feed_mark.has_event_flags, first.previous_epoch,
+        status.feed_mark.is_trailing, status.feed_mark.is_late, status.feed_mark.has_stated_loss, first.previous_epoch,
         first.first_sequence, second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence,
         fourth.previous_epoch, fourth.first_sequence, status.epoch_start.times.first_origin_time_ns,
         status.epoch_start.times.clock_shift_ns, status.epoch_start.feed_generation);
@@ -198,7 +200,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 104);
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
 static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 536);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 

@@ -300,15 +300,11 @@ TEST_F(LinkedFeedTest, MessageThatOneHandlerSkipsCostsReadersNoField) {
   }
 }
 
-TEST_F(LinkedFeedTest, StatedLossCostsReadersNoFieldUntilTheOtherHandlerStatesItToo) {
+TEST_F(LinkedFeedTest, StatedLossOfOnlyTheStandbyIsAFeedGap) {
   open_session(100);
-  Publisher& first = *std::ranges::find(publishers_, true, &Publisher::is_active);
-  Publisher& second = *std::ranges::find(publishers_, false, &Publisher::is_active);
-  first.publish_feed_gap();
-  publish_message({make_trade(0, 0, {100, 1})});
-  ASSERT_TRUE(poll_until([&] { return subscriber_->get_fresh_volume(kInstrument) == 1U && !first.is_active(); }));
-  EXPECT_EQ(get_fresh_bid(), 100);
-  second.publish_feed_gap();
+  std::ranges::find(publishers_, false, &Publisher::is_active)->publish_feed_gap();
+  ASSERT_TRUE(poll_until([&] { return !gap_causes_.empty(); }));
+  EXPECT_EQ(gap_causes_.front(), GapCause::kFeedGap);
   publish_message({make_trade(0, 0, {100, 1})});
   expect_nothing_fresh();
 }

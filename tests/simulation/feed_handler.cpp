@@ -69,6 +69,7 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   follow_reset();
+  follow_stated_loss();
   if (withhold_item(item)) return true;
   if (!item.is_heartbeat()) is_withholding_ = false;
   if (item.has_differing_copies)
@@ -108,6 +109,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     poll_snapshot_channel(item, true, now_ns);
   }
   follow_reset();
+  follow_stated_loss();
   return true;
 }
 
@@ -225,9 +227,11 @@ void FeedHandler::publish_messages(const FeedItem& item, const FeedBatch& batch)
 // The calls are refused, or the handler reports a loss. It then skips the messages, or passes them without content.
 void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
   const auto report_loss = [&] {
-    has_stated_loss_ = true;
-    if (context_.host.get_publisher()->get_admission().get_position().session_id == 0) has_loss_before_session_ = true;
-    if (planted_bug_ != PlantedBug::kUnreportedLoss) context_.host.report_feed_loss();
+    const FeedPosition& own = context_.host.get_publisher()->get_admission().get_position();
+    if (own.session_id == 0) has_loss_before_session_ = true;
+    if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
+    if (own.session_id != 0 && !is_private_session(own.session_id)) stated_position_ = own;
+    context_.host.report_feed_loss();
   };
   const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
   if (context_.random.draw_percent(40)) {
@@ -265,10 +269,19 @@ void FeedHandler::state_announced_loss(const FeedItem& item) {
   }
   has_announced_loss_ = false;
   stated_position_ = position;
-  has_stated_loss_ = true;
   progress_.try_emplace(item.run_index);
   context_.host.report_feed_loss();
+  followed_loss_ = position;
   forget_earlier_updates();
+}
+
+// A publisher gives its table a feed gap once it has both learned of any handler's stated loss, and reached it.
+void FeedHandler::follow_stated_loss() {
+  const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
+  const FeedPosition loss{admission.get_position().session_id, admission.get_stated_sequence()};
+  if (loss.next_sequence > admission.get_position().next_sequence || std::exchange(followed_loss_, loss) == loss)
+    return;
+  if (loss.next_sequence != 0) forget_earlier_updates();
 }
 
 // The channel's snapshot is at one of the run's last items, so it can be ahead of the line or behind it. Now and then

@@ -39,8 +39,6 @@ class FeedHandler {
   void announce_loss() { has_announced_loss_ = true; }
   // Where it last did so since a reset.
   [[nodiscard]] const std::optional<FeedPosition>& get_stated_position() const { return stated_position_; }
-  // Whether it has called publish_feed_gap for any reason.
-  [[nodiscard]] bool has_stated_loss() const { return has_stated_loss_; }
   // It has dropped updates of a reused session start, and no later message has shown the publisher that loss.
   [[nodiscard]] bool is_withholding() const { return is_withholding_; }
 
@@ -65,6 +63,7 @@ class FeedHandler {
   void lose_item(const FeedItem& item, FeedBatch batch);
   void forget_earlier_updates();
   void state_announced_loss(const FeedItem& item);
+  void follow_stated_loss();
   void poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns);
   void load_snapshot(const FeedItem& item, std::uint64_t next_sequence);
   void forget_feed() {
@@ -90,7 +89,7 @@ class FeedHandler {
   std::int64_t last_poll_ns_ = 0;
   bool is_withholding_ = false;
   bool has_announced_loss_ = false;
-  bool has_stated_loss_ = false;
+  FeedPosition followed_loss_;
   std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
   std::vector<Update> updates_;

@@ -279,10 +279,10 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 }
 
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late. So does one from before a loss that another handler has stated.
+// be late. So does any after a stated loss, since a restarted publisher may be unable to copy it.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  const bool has_stated_loss = std::ranges::any_of(world.feed_lines, [](const FeedLine& other) {
-    return other.get_handler() != nullptr && other.get_handler()->has_stated_loss();
+  const bool has_stated_loss = std::ranges::any_of(world.hosts, [](const auto& host) {
+    return host->get_publisher() != nullptr && host->get_publisher()->get_admission().get_stated_sequence() != 0;
   });
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
                          line.base_delay_ns - world.config.path_delay_ns <= world.config.max_age_ns / 3;
@@ -331,7 +331,7 @@ void check_completeness(World& world, ReaderChecker& reader) {
   if (!world.kinds.contains(kNoRefresh)) reader.check_completeness(0, "P7: a refreshed field is invalid");
 }
 
-// Once every handler has stated a loss, no table from before all of those statements may remain.
+// No table from before a loss that a running handler has stated may remain.
 void check_stated_losses(const World& world) {
   const StreamPosition& stream = world.hosts.back()->get_position();
   const auto follows_gap = [&](const FeedLine& line) {
@@ -339,8 +339,8 @@ void check_stated_losses(const World& world) {
     return position && position->session_id == stream.feed_session_id &&
            position->next_sequence > stream.coverage.complete_from;
   };
-  if (std::ranges::all_of(world.feed_lines, follows_gap))
-    throw std::runtime_error("P7: a loss that every handler has stated is no feed gap");
+  if (std::ranges::any_of(world.feed_lines, follows_gap))
+    throw std::runtime_error("P7: a loss that a handler has stated is no feed gap");
 }
 
 void check_recovery(World& world, Outcome& outcome) {

@@ -66,8 +66,12 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  standby_.set_stated_sequence(admission_.get_stated_sequence());
-  const bool is_stated = admission_.get_stated_sequence() == next_sequence;  // Its prices may be wrong already.
+  const std::uint64_t stated_sequence = admission_.get_stated_sequence();
+  standby_.set_stated_sequence(stated_sequence);
+  loss_exchange_.announce_loss(now_ns);  // Before the gap, which a standby would otherwise try to supply.
+  // Its prices may be wrong already.
+  const bool is_stated =
+      stated_sequence == next_sequence || writer_.get_state().coverage.complete_from < stated_sequence;
   if (role_ == Role::kHoldingGap && (is_stated || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
   if (role_ == Role::kActive) {
     // A new session's empty table must not outlast this call, since any earlier state could replace it.
@@ -77,6 +81,19 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
   }
   standby_.apply_gap(next_sequence);
   if (role_ == Role::kHoldingGap) held_gaps_.push_back({next_sequence, standby_.get_retained_feed().get_indexes().end});
+}
+
+void PublisherCore::follow_stated_loss(bool is_new) noexcept {
+  loss_exchange_.adopt_loss(writer_.get_state());
+  const std::uint64_t stated_sequence = admission_.get_stated_sequence();
+  if (stated_sequence == 0) [[likely]]
+    return;
+  standby_.set_stated_sequence(stated_sequence);
+  const std::uint64_t next_sequence = admission_.get_position().next_sequence;
+  const FeedCoverage& coverage = get_table_coverage();
+  const bool precedes_loss =
+      coverage.complete_from < stated_sequence || (is_new && coverage == FeedCoverage{0, stated_sequence});
+  if (precedes_loss && next_sequence >= stated_sequence) apply_gap(next_sequence, clocks_.get_time_ns());
 }
 
 bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
@@ -94,8 +111,7 @@ bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
 
 bool PublisherCore::needs_snapshot() const noexcept {
   const std::uint64_t session_id = admission_.get_position().session_id;
-  const FeedCoverage& coverage = role_ == Role::kActive ? writer_.get_state().coverage : standby_.get_table_coverage();
-  return session_id == 0 || (!is_private_session(session_id) && coverage.lacks_snapshot != 0);
+  return session_id == 0 || (!is_private_session(session_id) && get_table_coverage().lacks_snapshot != 0);
 }
 
 void PublisherCore::load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept {
@@ -128,6 +144,7 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
+  follow_stated_loss();
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
@@ -198,7 +215,10 @@ void PublisherCore::reclaim_stream(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
-  if (message.type == MessageType::kProbe) monitor_.on_probe(message);
+  if (message.type == MessageType::kProbe) {
+    monitor_.on_probe(message);
+    if (loss_exchange_.adopt_loss(message.read<ProbeMessage>())) follow_stated_loss(true);
+  }
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
@@ -234,6 +254,8 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
       is_feed_late() ? std::min(admission_.get_excess_delay_ns(), kMaxReportedDelayNs) : 0);
   if (role_ == Role::kFollowing) receiver_.poll(now_ns);
   follow_generation(now_ns);
+  follow_stated_loss();
+  loss_exchange_.announce_loss(now_ns);
   if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
     --probe_round_count_;
     next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;

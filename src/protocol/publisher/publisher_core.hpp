@@ -6,6 +6,7 @@
 #include "protocol/failover/stream_monitor.hpp"
 #include "protocol/receiver/receiver.hpp"
 #include "protocol/sequencer/feed_admission.hpp"
+#include "protocol/sequencer/stated_loss_exchange.hpp"
 
 namespace furlong {
 
@@ -89,6 +90,12 @@ class PublisherCore final : private FeedSink {
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
   void write_gap(std::uint64_t next_sequence) noexcept;
+  [[nodiscard]] const FeedCoverage& get_table_coverage() const noexcept {
+    return role_ == Role::kActive ? writer_.get_state().coverage : standby_.get_table_coverage();
+  }
+  // Once its feed has reached the stated sequence, its table gets a feed gap unless it has one there or later. If
+  // is_new, a snapshot at that sequence can precede the loss too.
+  void follow_stated_loss(bool is_new = false) noexcept;
   // False if no standby can avoid the gap.
   [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
@@ -142,6 +149,7 @@ class PublisherCore final : private FeedSink {
   StreamMonitor monitor_;
   StandbyState standby_;
   FeedAdmission admission_;
+  StatedLossExchange loss_exchange_{context_, admission_};
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
 

@@ -237,7 +237,10 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
   static_cast<void>(resolve_held_jump(call, now_ns));
   if (static_cast<std::uint64_t>(call.session_start_ns) == position_.session_id) {
     if (snapshot.next_sequence < position_.next_sequence) return PublishResult::kOutOfSequence;
-    if (!is_empty(position_) && !sink_.needs_snapshot()) return PublishResult::kSnapshotNotNeeded;
+    // Before the first message, a later snapshot discards nothing that the handler has passed.
+    const bool replaces_start =
+        has_snapshot_start_ && newest_.next_sequence == 0 && snapshot.next_sequence > position_.next_sequence;
+    if (!is_empty(position_) && !replaces_start && !sink_.needs_snapshot()) return PublishResult::kSnapshotNotNeeded;
   }
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
@@ -249,8 +252,7 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
   has_stated_loss_ = true;
-  if (stated_sequence_ != position_.next_sequence)
-    previous_stated_sequence_ = std::exchange(stated_sequence_, position_.next_sequence);
+  raise_stated_sequence(position_.next_sequence);
   // Unsequenced heartbeats may precede a sequenced session.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_)))
     has_pending_loss_ = true;
@@ -288,6 +290,7 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
   mark.is_trailing = mark.next_sequence < position_.next_sequence ? 1 : 0;
+  mark.has_stated_loss = stated_sequence_ != 0 ? 1 : 0;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   return is_empty(position_) ? FeedMark{std::max(empty_time_ns, heartbeat_time_ns_), 1} : mark;
@@ -338,14 +341,12 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
-    // A loss that was stated directly before a jump is that jump, which another publisher can supply.
-    if (stated_sequence_ == position_.next_sequence) stated_sequence_ = previous_stated_sequence_;
     position_ = first;
     sink_.apply_gap(first.next_sequence, now_ns);
   }
   if (first.session_id == refused_session_id_ || (has_pending_loss_ && !is_private)) [[unlikely]] {
     refused_session_id_ = 0;
-    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) stated_sequence_ = 1;
+    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) raise_stated_sequence(1);
     report_refusal(first.session_id, now_ns);
   }
   return PublishResult::kAccepted;
@@ -356,7 +357,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   held_jump_.clear();
   has_snapshot_start_ = has_conflict_ = false;
   oldest_ = newest_ = {};
-  stated_sequence_ = previous_stated_sequence_ = 0;
+  stated_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
   times_ = {};
   sink_.start_session(now_ns);

@@ -29,6 +29,10 @@ class FeedAdmission {
   PublishResult admit_snapshot(const FeedSnapshot& snapshot, std::int64_t now_ns) noexcept;
   // A feed gap at the present position, as for a refused call. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
+  // For another publisher's report_loss in this session. The caller gives its table the feed gap.
+  void raise_stated_sequence(std::uint64_t sequence) noexcept {
+    stated_sequence_ = std::max(stated_sequence_, sequence);
+  }
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void add_clock_sample(const SourceClockSample& sample) noexcept { source_clock_.add_sample(sample); }
@@ -46,7 +50,8 @@ class FeedAdmission {
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
   [[nodiscard]] StateVersion get_version() const noexcept { return {generation_, position_}; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
-  // The position of the session's last report_loss that no jump explains, or 0. Every publisher may lack those updates.
+  // The highest position of the session at which any handler is known to have stated a loss, or 0. No table from before
+  // it is exact.
   [[nodiscard]] std::uint64_t get_stated_sequence() const noexcept { return stated_sequence_; }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The number of calls that have stated the time of the state.
@@ -111,7 +116,6 @@ class FeedAdmission {
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   std::uint64_t stated_sequence_ = 0;
-  std::uint64_t previous_stated_sequence_ = 0;
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
