@@ -50,6 +50,17 @@ class ReceiverTest : public testing::Test, public DatagramSink {
     for (; poll_time_ns < end_ns; poll_time_ns += kMillisecondNs) receiver.poll(poll_time_ns);
   }
 
+  // Supplies the next updates_per_ms updates in each millisecond.
+  void repair_until(std::int64_t end_ns, std::uint64_t updates_per_ms) {
+    while (poll_time_ns < end_ns && receiver.is_synchronized() && receiver.is_recovering()) {
+      encoder.begin_data(MessageType::kRepair, kEpoch);
+      for (std::uint64_t index = 0; index < updates_per_ms; ++index)
+        encoder.add_update({make_trade(0, 0, {1, 1}), writer.get_state().next_sequence + index});
+      receiver.on_datagrams(encoder.finish_data(), context.get_endpoint(1, Port::kRecovery), poll_time_ns);
+      poll_until(poll_time_ns + kMillisecondNs);
+    }
+  }
+
   ClusterConfig config{.stream = "test",
                        .max_instruments = 500'000,
                        .hosts = {{.address = 1, .is_publisher = true, .is_recovery = true},
@@ -97,13 +108,23 @@ TEST_F(ReceiverTest, UnrequestedRepairBeyondTheReorderWindowCausesNoSnapshot) {
   EXPECT_FALSE(receiver.is_recovering());
 }
 
-TEST_F(ReceiverTest, RepairThatStaysBeyondTheReorderWindowBecomesASnapshot) {
+TEST_F(ReceiverTest, SlowRepairBeyondTheReorderWindowBecomesASnapshot) {
   synchronize();
-  receive_live_update(config.get_reorder_window_size() + 1000);
-  poll_until(190 * kMillisecondNs);
+  receive_live_update(config.get_reorder_window_size() + 200'000);
+  repair_until(90 * kMillisecondNs, 1000);
   EXPECT_TRUE(receiver.is_synchronized());
-  poll_until(210 * kMillisecondNs);
+  repair_until(110 * kMillisecondNs, 1000);
   EXPECT_FALSE(receiver.is_synchronized());
+}
+
+TEST_F(ReceiverTest, FastRepairBeyondTheReorderWindowContinuesAfterAStallOfTheServers) {
+  synchronize();
+  const std::uint64_t head_sequence = config.get_reorder_window_size() + 500'000;
+  receive_live_update(head_sequence);
+  poll_until(300 * kMillisecondNs);
+  repair_until(kSecondNs, 4000);
+  EXPECT_TRUE(receiver.is_synchronized());
+  EXPECT_GT(writer.get_state().next_sequence, head_sequence);
 }
 
 // The server was descheduled, or the link dropped most of its answer.
@@ -122,10 +143,11 @@ class PartlyAnsweredRepair : public ReceiverTest {
 
 TEST_F(PartlyAnsweredRepair, BecomesASnapshotIfTheLinkLosesLiveData) {
   receive_live_update(200'000);
-  poll_until(50 * kMillisecondNs);
+  poll_until(10 * kMillisecondNs);
   EXPECT_EQ(counters[Counter::kRecoveryOverruns].get(), 1U);
+  repair_until(50 * kMillisecondNs, 10);
   EXPECT_TRUE(receiver.is_synchronized());
-  receiver.poll(100 * kMillisecondNs);  // The paced repair has made no progress.
+  repair_until(110 * kMillisecondNs, 10);  // The paced repair makes hardly any progress.
   EXPECT_FALSE(receiver.is_synchronized());
 }
 

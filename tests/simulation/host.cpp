@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "protocol/peer_server.hpp"
+
 namespace furlong::simulation {
 namespace {
 
@@ -155,7 +157,7 @@ void Host::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   const std::int64_t now_ns = get_local_time_ns(true_ns);
   if (!writer_ && true_ns >= writer_start_ns_) start_writer(now_ns);
-  if (!server_ && config_.hosts[index_].is_recovery && true_ns >= server_start_ns_) {
+  if (!server_ && has_server(config_, config_.hosts[index_]) && true_ns >= server_start_ns_) {
     server_provider_ = make_provider();
     server_ = std::make_unique<RecoveryServer>(start_thread(server_thread, Port::kRecovery), *server_provider_);
     server_loop_ = std::make_unique<RecoveryLoop>(make_loop_context(server_thread), *server_);

@@ -6,6 +6,7 @@ namespace furlong::simulation {
 namespace {
 
 constexpr std::size_t kFrameHeaderSize = 42;
+constexpr std::uint32_t kFirstAddress = 0x0A00'0001;
 
 ClusterConfig make_config(const TimedCluster::Options& options) {
   ClusterConfig config{
@@ -15,7 +16,7 @@ ClusterConfig make_config(const TimedCluster::Options& options) {
   config.reorder_window_updates = options.ring_slots / 2;
   config.retained_feed_updates = 1U << 16U;
   for (std::uint32_t index = 0; index < options.host_count; ++index) {
-    config.hosts.push_back({.address = 0x0A00'0001 + index,
+    config.hosts.push_back({.address = kFirstAddress + index,
                             .is_publisher = index == 0,
                             .is_recovery = index < TimedCluster::kFirstPlainHost,
                             .ring_slots = options.ring_slots});
@@ -48,7 +49,11 @@ Update make_update(std::uint64_t update_index, std::uint32_t instrument_count, s
 }  // namespace
 
 TimedCluster::TimedCluster(const Options& options)
-    : links(options.host_count), options_(options), config_(make_config(options)), network_(config_, random_) {
+    : links(options.host_count),
+      uplinks(options.host_count),
+      options_(options),
+      config_(make_config(options)),
+      network_(config_, random_) {
   for (std::uint32_t index = 0; index < options.host_count; ++index) {
     Host& host = *hosts_.emplace_back(std::make_unique<Host>(config_, index, network_, random_, 1));
     host.step(0);
@@ -75,6 +80,16 @@ void TimedCluster::generate_feed() {
   host.set_time(now_ns_);
   if (!host.can_publish()) return;
   host.publish(FeedBatch{kWallOriginNs, first_sequence, host.get_wall_time_ns(), host.read_time_ns(), updates});
+}
+
+void TimedCluster::send_packet(Packet packet) {
+  Uplink& uplink = uplinks[packet.source.address - kFirstAddress];
+  if (uplink.bytes_per_second == 0) return enqueue_packet(std::move(packet));
+  if (uplink.busy_until_ns - now_ns_ >= uplink.max_queue_delay_ns) return;
+  const double duration_ns = static_cast<double>(packet.bytes->size()) * 1e9 / uplink.bytes_per_second;
+  uplink.busy_until_ns = std::max(uplink.busy_until_ns, now_ns_) + static_cast<std::int64_t>(duration_ns);
+  packet.delivery_ns = uplink.busy_until_ns;
+  uplink.packets.push_back(std::move(packet));
 }
 
 void TimedCluster::enqueue_packet(Packet packet) {
@@ -106,6 +121,10 @@ void TimedCluster::enqueue_packet(Packet packet) {
 void TimedCluster::step() {
   now_ns_ += options_.step_ns;
   if (!is_feed_silent) generate_feed();
+  for (Uplink& uplink : uplinks) {
+    for (; !uplink.packets.empty() && uplink.packets.front().delivery_ns <= now_ns_; uplink.packets.pop_front())
+      enqueue_packet(std::move(uplink.packets.front()));
+  }
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     std::deque<Packet>& packets = links[index].packets;
     for (; !packets.empty() && packets.front().delivery_ns <= now_ns_; packets.pop_front()) {
@@ -113,7 +132,7 @@ void TimedCluster::step() {
     }
     hosts_[index]->step(now_ns_);
   }
-  network_.advance(now_ns_, [this](Packet packet) { enqueue_packet(std::move(packet)); });
+  network_.advance(now_ns_, [this](Packet packet) { send_packet(std::move(packet)); });
 }
 
 TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
@@ -146,6 +165,12 @@ TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
 
 void TimedCluster::set_loss_probability(double probability) {
   for (Link& link : links) link.loss_probability = probability;
+}
+
+void TimedCluster::stall_host(std::uint32_t host_index, std::int64_t duration_ns) {
+  Host& host = *hosts_[host_index];
+  for (Thread* const thread : {&host.writer_thread, &host.sender_thread, &host.server_thread})
+    thread->paused_until_ns = std::max(thread->paused_until_ns, now_ns_ + duration_ns);
 }
 
 std::uint64_t TimedCluster::get_count(std::uint32_t host_index, Counter counter) const {

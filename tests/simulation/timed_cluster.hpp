@@ -38,6 +38,13 @@ class TimedCluster {
     std::int64_t busy_until_ns = 0;
     std::deque<Packet> packets;
   };
+  // One host's output, with the unicast transport.
+  struct Uplink {
+    double bytes_per_second = 0;  // 0: unlimited.
+    std::int64_t max_queue_delay_ns = 0;
+    std::int64_t busy_until_ns = 0;
+    std::deque<Packet> packets;
+  };
   // Of the worst host.
   struct Measurement {
     std::int64_t p999_age_ns = 0;  // Of its newest update, over the steps.
@@ -50,6 +57,8 @@ class TimedCluster {
 
   Measurement run_for(std::int64_t duration_ns);
   void set_loss_probability(double probability);
+  // Pauses every thread of the host.
+  void stall_host(std::uint32_t host_index, std::int64_t duration_ns);
   [[nodiscard]] std::int64_t get_time_ns() const { return now_ns_; }
   [[nodiscard]] Host& get_host(std::uint32_t host_index) { return *hosts_[host_index]; }
   [[nodiscard]] std::uint64_t get_count(std::uint32_t host_index, Counter counter) const;
@@ -57,12 +66,14 @@ class TimedCluster {
   [[nodiscard]] std::uint64_t get_recovery_size() const;  // Bytes of repairs and snapshots.
 
   std::vector<Link> links;  // By host index.
+  std::vector<Uplink> uplinks;
   std::int64_t updates_per_second = 0;
   bool is_feed_silent = false;
 
  private:
   void step();
   void generate_feed();
+  void send_packet(Packet packet);
   void enqueue_packet(Packet packet);
 
   Options options_;

@@ -4,6 +4,8 @@
 #include <cstdint>
 
 #include "core/no_time.hpp"
+#include "furlong/clock.hpp"
+#include "transport/transport.hpp"
 
 namespace furlong {
 
@@ -11,13 +13,23 @@ namespace furlong {
 // its link. There is no limit until a transfer has overrun the link (journal/recovery-pacing.md).
 class CongestionWindow {
  public:
+  // Random loss can take most of a smaller transfer.
+  static constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
+  // This delay is a queue once an overrun has shown that the link is not idle.
+  static constexpr std::int64_t kMinQueueDelayNs = 50 * kMicrosecondNs;
+
   explicit CongestionWindow(std::uint64_t datagram_size) noexcept : min_size_(datagram_size) {}
 
   [[nodiscard]] bool is_limited() const noexcept { return size_ < kUnlimitedSize; }
   [[nodiscard]] std::uint64_t get_size() const noexcept { return size_; }
+  [[nodiscard]] std::uint64_t get_min_size() const noexcept { return min_size_; }
 
   void remove_limit() noexcept { size_ = kUnlimitedSize; }
-  void raise_to(std::uint64_t size) noexcept { size_ = std::max(size_, size); }
+  // Ends the limit if missing_size fits it. With a round_trip_ns above 0, the repair ends in about kMaxRepairNs.
+  void fit_backlog(std::uint64_t missing_size, std::int64_t round_trip_ns) noexcept {
+    size_ = std::max(size_, missing_size * round_trip_ns / kMaxRepairNs);
+    if (missing_size <= size_) remove_limit();
+  }
   // Loss until hold_until_ns was caused by the earlier size.
   void limit_to(std::uint64_t size, std::int64_t hold_until_ns) noexcept {
     size_ = std::max(std::min(size, size_), min_size_);
@@ -33,6 +45,8 @@ class CongestionWindow {
   }
 
  private:
+  // Holes must be repaired while a server's ring has them, even if the repairs displace newer live data.
+  static constexpr std::int64_t kMaxRepairNs = 200 * kMillisecondNs;
   static constexpr std::uint64_t kUnlimitedSize = std::uint64_t{1} << 40U;
 
   std::uint64_t min_size_;

@@ -32,10 +32,12 @@ class LiveMonitor {
   }
 
   // drained_ns is when the live sockets were last found empty.
-  [[nodiscard]] bool is_silent(std::int64_t drained_ns) const noexcept { return drained_ns - arrival_ns_ > kSilenceNs; }
+  [[nodiscard]] bool is_silent(std::int64_t drained_ns, std::int64_t duration_ns = kSilenceNs) const noexcept {
+    return drained_ns - arrival_ns_ > duration_ns;
+  }
   // A preempted sender has usually resumed by then.
   [[nodiscard]] bool is_long_silent(std::int64_t drained_ns) const noexcept {
-    return drained_ns - arrival_ns_ > 4 * kSilenceNs;
+    return is_silent(drained_ns, 4 * kSilenceNs);
   }
   template <typename IsUnanswered>
   [[nodiscard]] std::uint64_t get_flags(std::int64_t drained_ns, IsUnanswered is_unanswered) const noexcept {

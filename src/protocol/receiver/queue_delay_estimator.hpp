@@ -37,6 +37,7 @@ class QueueDelayEstimator {
   [[nodiscard]] std::int64_t get_delay_ns(std::int64_t now_ns) const noexcept {
     return get_excess_ns(sender_delay_ns_, now_ns);
   }
+  [[nodiscard]] std::int64_t get_last_delay_ns() const noexcept { return get_delay_ns(arrival_ns_); }
   // The same with the wait for the sender.
   [[nodiscard]] std::int64_t get_total_delay_ns(std::int64_t now_ns) const noexcept { return get_excess_ns(0, now_ns); }
   // get_delay_ns without the time in this host's live socket, which repairs bypass.

@@ -12,7 +12,9 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
-constexpr std::int64_t kMaxCatchUpNs = 200 * kMillisecondNs;
+// If a snapshot's updates do not arrive in this time, probably no server that still runs has reached it.
+constexpr std::int64_t kMaxSnapshotRepairNs = 100 * kMillisecondNs;
+constexpr std::int64_t kMaxForwardingDelayNs = 50 * kMillisecondNs;
 // A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
 constexpr std::int64_t kOverflowDelayNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMinBacklogAgeNs = 2 * kMillisecondNs;
@@ -32,7 +34,9 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       assembler_(writer),
       transition_(context, writer, servers_),
       epoch_(writer.get_state().epoch) {
-  if (context.config.transport == TransportKind::kUnicast) shards_.emplace(context);
+  if (context.config.transport != TransportKind::kUnicast) return;
+  shards_.emplace(context);
+  peer_requester_.emplace(context, servers_, queue_delay_);
 }
 
 void Receiver::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
@@ -61,6 +65,8 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   is_synchronized_ = false;
   assembler_.reset();
   requester_.reset();
+  if (peer_requester_) peer_requester_->start_epoch();
+  catch_up_.cancel();
   snapshot_requester_.reset();
   queue_delay_.reset();
   live_monitor_.reset_origin_time();
@@ -110,10 +116,15 @@ StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
   return status;
 }
 
+void Receiver::finish_repairs() noexcept {
+  requester_.finish_transfer();
+  if (peer_requester_) peer_requester_->finish_transfer();
+}
+
 void Receiver::start_snapshot() noexcept {
   is_synchronized_ = false;
   assembler_.reset();
-  requester_.finish_transfer();
+  finish_repairs();
   snapshot_requester_.reset();
   transition_.require_snapshot();
   if (!writer_.has_table()) return;
@@ -180,7 +191,9 @@ void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std:
   if (!refusing_hosts_[host_index] || refused_sequence_ != find_hole()) servers_.on_repair(host_index);
   if (!store_updates(data, now_ns)) return;
   if (is_repairable()) last_recovery_ns_ = now_ns;
+  catch_up_.on_progress(data.get_range().get_size() * kTypicalPackedUpdateSize, now_ns);
   requester_.on_progress(host_index, data.get_range(), now_ns);
+  if (peer_requester_) peer_requester_->on_progress(host_index, data.get_range(), now_ns);
 }
 
 void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
@@ -188,8 +201,10 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   live_monitor_.on_live(header, now_ns);
   status_head_.reset();
   if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
-  if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs)
+  if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs) {
     for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
+    if (peer_requester_) peer_requester_->on_live_loss();
+  }
   queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags), live_drained_ns_,
                             now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
@@ -313,6 +328,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
     if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
     if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.snapshot_entry_count);
   }
+  if (peer_requester_) peer_requester_->on_status(message.host_index, status, now_ns);
   if (status.reason == StatusReason::kQueued) snapshot_requester_.on_queued(message.host_index, now_ns);
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(message, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
@@ -338,7 +354,13 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   // to send, and every plain host would ask for that by itself.
   const bool may_be_unsent =
       message.is_from_server && (status.flags & kOriginFlag) != 0 && !context_.get_host().is_recovery;
-  if (may_be_unsent ? live_monitor_.is_long_silent(live_drained_ns_) : live_monitor_.is_silent(live_drained_ns_))
+  // Forwarded data waits in other queues than a status does, and on other hosts.
+  const std::int64_t min_silence_ns =
+      shards_ && shards_->get_last_arrival_ns() != kNoTimeNs
+          ? std::min(context_.config.max_age_ns / 2, kMaxForwardingDelayNs) + queue_delay_.get_last_delay_ns()
+          : 0;
+  if ((may_be_unsent ? live_monitor_.is_long_silent(live_drained_ns_) : live_monitor_.is_silent(live_drained_ns_)) &&
+      live_monitor_.is_silent(live_drained_ns_, min_silence_ns))
     status_head_ = std::max(status_head_, std::optional(std::pair(status.next_sequence, status.origin_time_ns)));
   if (live_monitor_.on_status(status.origin_time_ns, live_drained_ns_)) {
     for (const std::size_t index : {0, 1})
@@ -349,7 +371,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       (status.flags & kOriginFlag) != 0) {
     live_monitor_.on_epoch_start(now_ns);
   }
-  on_refusal(status, message.host_index, now_ns);
+  if (!peer_requester_) on_refusal(status, message.host_index, now_ns);
 }
 
 void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept {
@@ -368,10 +390,13 @@ void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index,
     // It answers a request that was in flight, unless every other server has failed or refused since.
     if (servers_.select_server(now_ns) != host_index) return;
   }
-  if (!is_repair_refused) return;
-  if (position) unrepairable_end_ = find_hole() + 1;
+  if (is_repair_refused) abandon_repairs(context_.config.hosts[host_index].ring_slots, now_ns);
+}
+
+void Receiver::abandon_repairs(std::uint64_t ring_slots, std::int64_t now_ns) noexcept {
+  if (assembler_.get_position()) unrepairable_end_ = find_hole() + 1;
   const Range hole = window_.get_held().find_first_hole({find_hole(), kMaxSequence});
-  const bool is_queue_too_long = hole.get_size() < context_.config.hosts[host_index].ring_slots / 2 &&
+  const bool is_queue_too_long = hole.get_size() < ring_slots / 2 &&
                                  queue_delay_.is_within_two_delays(window_.get_update(hole.end).origin_time_ns, now_ns);
   snapshot_requester_.on_repair_refused(is_queue_too_long, now_ns);
   start_snapshot();
@@ -400,6 +425,7 @@ bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
 bool Receiver::write_held_updates(std::int64_t now_ns) noexcept {
   if (!has_writable_updates()) return false;
   write_in_order(now_ns);
+  catch_up_.on_progress(0, now_ns);
   return true;
 }
 
@@ -444,9 +470,14 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
       is_repairable() || !assembler_.has_all_entries()
           ? highest_live_sequence_
           : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
-  requester_.poll_repairs(epoch_, window_.get_held(), {hole, std::max(hole, std::min(end, known_end))},
-                          !catch_up_.is_active(), now_ns);
-  if (requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
+  const Range expected{hole, std::max(hole, std::min(end, known_end))};
+  // With unicast, the link has no room for a second copy of the live data.
+  if (peer_requester_ || requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
+  if (!peer_requester_)
+    return requester_.poll_repairs(epoch_, window_.get_held(), expected, !catch_up_.is_active(), now_ns);
+  peer_requester_->poll_repairs(epoch_, window_.get_held(), expected, known_end, !catch_up_.is_active(), now_ns);
+  if (!expected.is_empty() && peer_requester_->is_unavailable(hole, now_ns))
+    abandon_repairs(servers_.get_max_ring_slots(), now_ns);
 }
 
 void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
@@ -460,31 +491,40 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   }
   // Repairs have precedence on a saturated link, because a server's ring soon loses an update. Under steady loss they
   // never end, so only an old hole counts.
-  if (!requester_.is_paced() || find_hole() + window_size / 16 > highest_live_sequence_)
+  if (!is_repair_paced() || find_hole() + window_size / 16 > highest_live_sequence_)
     snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
   const std::optional<StreamPosition>& position = assembler_.get_position();
   const bool is_slow = snapshot_requester_.is_paced() || snapshot_requester_.is_throttled() ||
                        highest_live_sequence_ > assembler_.get_next_sequence() + window_size / 2;
-  if (!position || !(is_slow || assembler_.has_all_entries())) return requester_.finish_transfer();
+  if (!position || !(is_slow || assembler_.has_all_entries())) return finish_repairs();
   poll_repairs(now_ns);
-  const bool needs_updates = assembler_.get_next_sequence() < position->next_sequence;
-  if (needs_updates && (highest_live_sequence_ > get_window_end() ||
-                        (assembler_.has_all_entries() && requester_.has_left_pending_server()))) {
+  const bool is_stalled = peer_requester_ ? peer_requester_->is_stalled(kMaxSnapshotRepairNs, now_ns)
+                                          : requester_.has_left_pending_server();
+  const bool needs_updates = position && assembler_.get_next_sequence() < position->next_sequence;
+  if (needs_updates && (highest_live_sequence_ > get_window_end() || (assembler_.has_all_entries() && is_stalled))) {
     start_snapshot();
   }
 }
 
-// Over a link that cannot carry the repair in time, the smaller transfer ends the outage sooner.
-void Receiver::check_paced_repair(std::int64_t now_ns) noexcept {
+// If the link or this host is too slow for the backlog, a snapshot ends the outage sooner.
+void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
+  const bool is_beyond_window =
+      highest_live_sequence_ > get_first_unwritten_sequence() + context_.config.get_reorder_window_size();
+  if (!is_repairable() || !(is_beyond_window || is_repair_paced())) return catch_up_.cancel();
+  // A multicast host's first request is unlimited, and would fill a narrow link's queue for nothing.
+  if (!peer_requester_ &&
+      highest_live_sequence_ >
+          std::max(get_window_end(), get_first_unwritten_sequence() + context_.config.retained_feed_updates))
+    return start_snapshot();
   std::uint64_t missing_size = 0;
-  if (is_synchronized_ && requester_.is_paced()) {
-    window_.get_held().visit_holes(
-        {find_hole(), std::max(find_hole(), highest_live_sequence_)},
-        [&](const Range& hole) { missing_size += hole.get_size() * kTypicalPackedUpdateSize; });
+  window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)}, [&](const Range& hole) {
+    missing_size += hole.get_size() * kTypicalPackedUpdateSize;
+  });
+  if (missing_size <= writer_.get_state().instrument_count * kTypicalEncodedStateSize) {
+    if (!is_beyond_window) return catch_up_.cancel();
+    missing_size = 0;
   }
-  if (missing_size <= writer_.get_state().instrument_count * kTypicalEncodedStateSize) return catch_up_.cancel();
-  if ((catch_up_.is_active() || requester_.has_overrun()) && !catch_up_.check_progress(missing_size, now_ns))
-    start_snapshot();
+  if (!catch_up_.check_progress(missing_size, servers_.get_min_round_trip_ns(), now_ns)) start_snapshot();
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
@@ -494,12 +534,7 @@ void Receiver::poll(std::int64_t now_ns) noexcept {
     writer_.set_flags((writer_.get_state().flags & ~kFeedConflictFlag) | (get_flags(now_ns) & kFeedConflictFlag));
     writer_.commit();
   }
-  check_paced_repair(now_ns);
-  // Beyond its window, a host repairs as far as a standby can continue the stream, unless it gains too slowly.
-  const bool is_beyond = is_repairable() && highest_live_sequence_ > get_window_end();
-  repair_deadline_ns_ = is_beyond ? std::min(repair_deadline_ns_, now_ns + kMaxCatchUpNs) : kMaxTimeNs;
-  const std::uint64_t max_sequence = get_first_unwritten_sequence() + context_.config.retained_feed_updates;
-  if (is_beyond && (highest_live_sequence_ > max_sequence || now_ns > repair_deadline_ns_)) start_snapshot();
+  check_catch_up(now_ns);
   window_.free_unused_memory();
   if (is_repairable()) {
     poll_repairs(now_ns);

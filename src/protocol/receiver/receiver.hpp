@@ -11,6 +11,7 @@
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/live_monitor.hpp"
 #include "protocol/receiver/loss_reporter.hpp"
+#include "protocol/receiver/peer_requester.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
 #include "protocol/relay/shard_receiver.hpp"
@@ -110,6 +111,12 @@ class Receiver {
   void install_snapshot() noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
+  // No server has the first hole.
+  void abandon_repairs(std::uint64_t ring_slots, std::int64_t now_ns) noexcept;
+  void finish_repairs() noexcept;
+  [[nodiscard]] bool is_repair_paced() const noexcept {
+    return peer_requester_ ? peer_requester_->is_paced() : requester_.is_paced();
+  }
   void finish_batch(std::int64_t now_ns) noexcept;
 
   void observe_live_range(const Range& range) noexcept;
@@ -122,7 +129,7 @@ class Receiver {
   void renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
-  void check_paced_repair(std::int64_t now_ns) noexcept;
+  void check_catch_up(std::int64_t now_ns) noexcept;
   void poll_repairs(std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
 
@@ -135,7 +142,8 @@ class Receiver {
   LiveMonitor live_monitor_;
   ConflictMonitor conflicts_;
   LossReporter loss_reporter_{context_};
-  Requester requester_;
+  Requester requester_;                          // Of repairs, with multicast.
+  std::optional<PeerRequester> peer_requester_;  // Of repairs, with unicast.
   Requester snapshot_requester_;
   CatchUpSchedule catch_up_;
   ReorderWindow window_;
@@ -160,7 +168,6 @@ class Receiver {
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.
-  std::int64_t repair_deadline_ns_ = kMaxTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
 

@@ -16,21 +16,10 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 // Random loss rarely takes more attempts than this. Each further one doubles the timeout.
 constexpr std::uint32_t kAttemptsWithoutBackoff = 8;
 constexpr std::uint32_t kMaxBackoffShift = 10;
-constexpr std::int64_t kMinPacedQueueDelayNs = 50 * kMicrosecondNs;  // An overrun has shown that the link is not idle.
 // A full queue can drop every answer for the length of a burst, and a second server would add to it.
 constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
-// Holes must be repaired while a server's ring has them, even if the repairs displace newer live data.
-constexpr std::int64_t kMaxPacedRepairNs = 200 * kMillisecondNs;
-// Random loss can take most of a smaller transfer.
-constexpr std::uint64_t kMinOverrunSize = 4 * kMaxBytesPerSend;
 
 }  // namespace
-
-std::uint64_t Requester::Transfer::get_missing_size(const Range& range) const noexcept {
-  std::uint64_t item_count = 0;
-  present.visit_holes(range.intersect(expected), [&](const Range& hole) { item_count += hole.get_size(); });
-  return item_count * item_size;
-}
 
 Requester::Requester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay)
     : context_(context),
@@ -44,13 +33,12 @@ Requester::Requester(const HostContext& context, ServerDirectory& servers, const
 void Requester::reset() noexcept {
   requests_.clear();
   requested_end_ = 0;
-  has_overrun_ = false;
   queued_since_ns_.reset();
   is_throttled_ = false;
 }
 
 bool Requester::is_queued() const noexcept {
-  return queue_delay_ns_ >= (is_paced() ? kMinPacedQueueDelayNs : QueueDelayEstimator::kMaxNoiseNs);
+  return queue_delay_ns_ >= (is_paced() ? CongestionWindow::kMinQueueDelayNs : QueueDelayEstimator::kMaxNoiseNs);
 }
 
 void Requester::on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept {
@@ -135,11 +123,8 @@ void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Ran
     server_index_ = servers_.select_server(now_ns);
   }
   Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kTypicalPackedUpdateSize};
-  if (is_paced()) {
-    const std::uint64_t missing_size = transfer.get_missing_size(expected);
-    if (may_displace_live_data) window_.raise_to(missing_size * get_round_trip_ns() / kMaxPacedRepairNs);
-    if (missing_size <= window_.get_size()) window_.remove_limit();
-  }
+  if (is_paced())
+    window_.fit_backlog(transfer.get_missing_size(expected), may_displace_live_data ? get_round_trip_ns() : 0);
   poll_transfer(transfer, now_ns);
 }
 
@@ -174,7 +159,6 @@ void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, 
 
 void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept {
   item_size_ = transfer.item_size;
-  has_overrun_ = false;
   std::erase_if(requests_, [&](const OutstandingRequest& request) {
     return transfer.present.contains(request.range.intersect(transfer.expected));
   });
@@ -214,9 +198,9 @@ bool Requester::check_overrun(const Transfer& transfer, OutstandingRequest& requ
   // A transfer below kMinOverrunSize would otherwise overrun the link at every attempt, and never be paced.
   const std::uint64_t missing_size = transfer.get_missing_size(request.range);
   if (request.is_answered && missing_size > request.size / 2) request.lost_size += missing_size;
-  return request.lost_size > kMinOverrunSize ||
+  return request.lost_size > CongestionWindow::kMinOverrunSize ||
          (!is_paced() && queue_delay_.get_upstream_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs &&
-          transfer.get_missing_size({0, requested_end_}) > kMinOverrunSize);
+          transfer.get_missing_size({0, requested_end_}) > CongestionWindow::kMinOverrunSize);
 }
 
 void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
@@ -230,7 +214,6 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
       window_.limit_to((request.size - std::min(request.size, missing_size)) / 4, now_ns + get_round_trip_ns());
       context_.counters[Counter::kRecoveryOverruns].add();
       reset();
-      has_overrun_ = true;
       return;
     }
     if (is_timed_out && request.attempt == 0 && !request.is_bulk() && !request.is_answered && !is_queued()) {
@@ -272,22 +255,9 @@ void Requester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
 bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
                              std::int64_t now_ns) noexcept {
   RequestMessage& message = transfer.message;
-  const std::uint64_t max_item_count = std::max<std::uint64_t>(max_size / transfer.item_size, 1);
-  std::uint64_t item_count = 0;
-  Range rest = request.range.intersect(transfer.expected);
-  for (message.range_count = 0; message.range_count < RequestMessage::kMaxRangeCount && item_count < max_item_count;) {
-    Range hole = transfer.present.find_first_hole(rest);
-    if (hole.is_empty()) break;
-    rest.begin = hole.end = std::min(hole.end, hole.begin + max_item_count - item_count);
-    item_count += hole.get_size();
-    message.ranges[message.range_count++] = hole;
-  }
-  request = {{message.ranges[0].begin, rest.begin},
-             item_count * transfer.item_size,
-             now_ns,
-             request.attempt,
-             live_loss_count_,
-             request.lost_size};
+  const Range range = transfer.select_holes(request.range, max_size);
+  const Range rest = request.range.intersect(transfer.expected).intersect({range.end, kMaxSequence});
+  request = {range, transfer.get_missing_size(range), now_ns, request.attempt, live_loss_count_, request.lost_size};
 
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
   message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);

@@ -8,6 +8,7 @@
 #include "protocol/receiver/server_directory.hpp"
 #include "protocol/receiver/server_timeout.hpp"
 #include "protocol/receiver/snapshot_assembler.hpp"
+#include "protocol/receiver/transfer.hpp"
 
 namespace furlong {
 
@@ -50,8 +51,6 @@ class Requester {
 
   // Whether recovery is slowed to what the link can carry.
   [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
-  // Whether the last poll found that the link was overrun.
-  [[nodiscard]] bool has_overrun() const noexcept { return has_overrun_; }
   // Whether it has left a server that answers but lacks the data, and has got none since.
   [[nodiscard]] bool has_left_pending_server() const noexcept {
     return !requests_.empty() && server_timeout_.was_failure_pending();
@@ -71,16 +70,6 @@ class Requester {
     bool is_repeat_due = false;
 
     [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
-  };
-  // What one poll works on.
-  struct Transfer {
-    RequestMessage message;
-    const RangeSet& present;
-    Range expected;
-    std::uint64_t item_size = 0;
-
-    [[nodiscard]] bool is_repair() const noexcept { return message.header.type == MessageType::kRepairRequest; }
-    [[nodiscard]] std::uint64_t get_missing_size(const Range& range) const noexcept;
   };
 
   // Returns whether it changed to another server.
@@ -115,7 +104,6 @@ class Requester {
   std::uint64_t live_loss_count_ = 0;
   std::uint64_t sent_cookie_ = 0;
   std::uint32_t server_index_ = 0;
-  bool has_overrun_ = false;
   bool is_throttled_ = false;
   bool has_loss_ = false;  // Since the last poll.
 };

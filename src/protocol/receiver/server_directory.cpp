@@ -57,11 +57,15 @@ bool ServerDirectory::are_all_silent(std::int64_t now_ns) const noexcept {
          std::ranges::all_of(servers_, [&](std::uint32_t index) { return is_silent(index, now_ns); });
 }
 
+std::int64_t ServerDirectory::get_min_round_trip_ns() const noexcept {
+  std::int64_t min_ns = kMaxTimeNs;
+  for (const std::uint32_t index : servers_) min_ns = std::min(min_ns, peers_[index].round_trip_ns.value_or(min_ns));
+  return min_ns != kMaxTimeNs ? min_ns : min_timeout_ns_ / 3;
+}
+
 std::uint32_t ServerDirectory::select_server(std::int64_t now_ns,
                                              std::optional<std::uint32_t> excluded_index) const noexcept {
-  std::int64_t min_round_trip_ns = kMaxRoundTripNs;
-  for (const std::uint32_t index : servers_)
-    min_round_trip_ns = std::min(min_round_trip_ns, peers_[index].round_trip_ns.value_or(kMaxRoundTripNs));
+  const std::int64_t min_round_trip_ns = get_min_round_trip_ns();
   // Failed servers are tried in the order in which they failed, so that all get their turn.
   return *std::ranges::min_element(servers_, {}, [&](std::uint32_t index) {
     const Peer& peer = peers_[index];

@@ -53,6 +53,8 @@ class ServerDirectory {
   [[nodiscard]] std::int64_t get_round_trip_ns(std::uint32_t host_index) const noexcept {
     return peers_[host_index].round_trip_ns.value_or(min_timeout_ns_ / 3);
   }
+  // The lowest of the measured servers.
+  [[nodiscard]] std::int64_t get_min_round_trip_ns() const noexcept;
   // After this long without an answer, a server may have failed.
   [[nodiscard]] std::int64_t get_timeout_ns(std::uint32_t host_index) const noexcept {
     return std::max(min_timeout_ns_, 3 * get_round_trip_ns(host_index));

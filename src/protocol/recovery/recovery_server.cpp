@@ -80,6 +80,11 @@ void RecoveryServer::on_request(const Message& message, std::int64_t now_ns) noe
   const auto request = message.read<RequestMessage>();
   context_.counters[Counter::kRequestsReceived].add();
   context_.counters.hosts[message.host_index].request_count.add();
+  // After a stall of this server, the hosts have asked others for most of the requests in its socket.
+  if (context_.config.transport == TransportKind::kUnicast && message.type == MessageType::kRepairRequest &&
+      now_ns - next_poll_ns_ - context_.config.request_timeout_ns > request.linger_ns) {
+    return;
+  }
   refresh_head();
   if (request.cookie != context_.get_cookie(message.host_index)) {
     output_.send_status(message.host_index, {StatusReason::kUnverified});
