@@ -103,7 +103,7 @@ TEST_F(SenderTest, SendsNoDamagedRecordAndContinuesAfterIt) {
 
 class MirroredSenderTest : public SenderTest {
  protected:
-  static constexpr std::int64_t kHoldNs = 10 * kMicrosecondNs;
+  static constexpr std::int64_t kHoldNs = 25 * kMicrosecondNs;
 
   MirroredSenderTest() {
     config.mirror_group = config.repair_group + 1;

@@ -13,25 +13,8 @@ constexpr std::int64_t kMaxRepeatIntervalNs = 5 * kMillisecondNs;
 constexpr std::int64_t kMaxRepeatedSendAgeNs = 150 * kMicrosecondNs;  // A repair would arrive first.
 constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 // The longest that a second copy waits for a newer update. A host whose other path is dead waits as much longer.
-constexpr std::int64_t kMaxHoldNs = 10 * kMicrosecondNs;
+constexpr std::int64_t kMaxHoldNs = 25 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
-
-// Returns the number of leading slots that are valid plain updates from up to end_time_ns.
-template <std::size_t Width>
-std::size_t copy_plain_updates(const LapView lap, std::uint64_t prefetch_count, std::int64_t end_time_ns,
-                               std::span<RecordLine> records) noexcept {
-  const std::size_t max_count = std::min<std::uint64_t>(records.size(), lap.get_slot_count());
-  for (std::size_t index = 0; index != max_count; ++index) {
-    RecordLine& record = records[index];
-    if (lap.poll_record<Width>(index, record) != SlotStatus::kValid || !is_plain(record.update.kind) ||
-        record.origin_time_ns > end_time_ns) [[unlikely]] {
-      return index;
-    }
-    if (prefetch_count != kPrefetchDistance) lap.prefetch_record(index + prefetch_count);
-    lap.prefetch_record(index + kPrefetchDistance);
-  }
-  return max_count;
-}
 
 }  // namespace
 
@@ -170,6 +153,7 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   if (path_index_ == 0) context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
   repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
+  was_idle_ = false;
 }
 
 // A send of nothing but second copies would keep its thread from the next update for the duration of the call.
@@ -223,53 +207,51 @@ std::int64_t Sender::repeat_recent_updates(std::size_t copy_count, std::int64_t 
 // as long as a burst takes to write another, so the batch would stay open until it is full (journal/tail-latency.md).
 bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
   StreamState& state = *state_;
-  const std::uint64_t begin = state.ring_position;
-  // The slots that were written during the last send call miss the cache in parallel.
-  const std::uint64_t prefetch_count = std::min(2 * last_slot_count_ + 2, kPrefetchDistance);
-  for (std::uint64_t index = 0; index < prefetch_count; ++index) view_.prefetch_record(begin + index);
+  // The slots that were written during the last send call miss the cache in parallel. An idle sender waits for the
+  // first of them, so that it does not fetch the others before they are written.
+  if (std::exchange(was_idle_, false) && !view_.is_reached(state.ring_position)) return was_idle_ = true;
+  for (std::uint64_t index = 0; index < kPrefetchDistance; ++index) view_.prefetch_record(state.ring_position + index);
 
   while (!encoder_.is_full()) {
-    add_plain_updates(prefetch_count, end_time_ns);
-    if (encoder_.is_full()) break;
-    Record record;
-    const SlotStatus status = view_.poll_record(state.ring_position, record);
-    if (status == SlotStatus::kPending) break;
-    if (status == SlotStatus::kOverwritten) [[unlikely]] {
+    const LapView lap = view_.get_lap(state.ring_position);
+    const std::size_t max_count = std::min<std::uint64_t>(records_.size(), lap.get_slot_count());
+    std::span<const RecordLine> records(records_.data(),
+                                        lap.read_records(0, max_count, records_.data(), kPrefetchDistance));
+    if (records.empty()) {
+      if (view_.poll_record(state.ring_position, records_.front()) != SlotStatus::kOverwritten) break;
       if (!is_overtaken()) context_.counters[Counter::kSenderJumps].add_concurrently();
       return false;
     }
-    if (record.origin_time_ns > end_time_ns) {
-      if (!encoder_.is_empty()) break;
-      end_time_ns = record.origin_time_ns;  // The first message is sent whole.
-    }
-    state.advance(record);
-    has_new_heartbeat_ = is_control(record.update.kind);
-    if (!has_new_heartbeat_) {
-      encoder_.add_update(record);
-    } else if (record.update.kind == kInterruptRecord || record.update.kind == kEpochRecord ||
-               (state.flags & kOriginFlag) == 0) {
-      return false;
-    } else if (record.update.kind == kFlagsRecord) {
-      next_announcement_ns_ = kNoTimeNs;
+    while (!records.empty()) {
+      const Record& first = records.front();
+      if (first.origin_time_ns > end_time_ns && encoder_.is_empty())
+        end_time_ns = first.origin_time_ns;  // The first message is sent whole.
+      if (first.origin_time_ns > end_time_ns || encoder_.is_full()) return true;
+      has_new_heartbeat_ = is_control(first.update.kind);
+      if (has_new_heartbeat_ && !follow_control_record(first)) return false;
+      records = records.subspan(has_new_heartbeat_ ? 1 : add_updates(records, end_time_ns));
     }
   }
-  last_slot_count_ = state.ring_position - begin;
+  was_idle_ = true;
   return true;
 }
 
-// Stops at the first slot that is not a valid plain update, or originates after end_time_ns.
-void Sender::add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept {
-  for (std::size_t count = records_.size(); count == records_.size();) {
-    const LapView lap = view_.get_lap(state_->ring_position);
-    count = call_with_widest_vectors(
-        [&](auto width) { return copy_plain_updates<width>(lap, prefetch_count, end_time_ns, records_); });
-    count = encoder_.add_updates(std::span(records_).first(count));
-    if (count == 0) return;
-    const std::span<const RecordLine> run = std::span(records_).first(count);
-    state_->advance_run(
-        run, std::ranges::count_if(run, [](const Record& record) { return continues_message(record.update); }));
-    has_new_heartbeat_ = false;
-  }
+// False if it ends this publisher's epoch.
+bool Sender::follow_control_record(const Record& record) noexcept {
+  state_->advance(record);
+  if (record.update.kind == kFlagsRecord) next_announcement_ns_ = kNoTimeNs;
+  return record.update.kind != kInterruptRecord && record.update.kind != kEpochRecord &&
+         (state_->flags & kOriginFlag) != 0;
+}
+
+// Stops at a control record, at one that originates after end_time_ns, or when the batch is full. Returns the count.
+std::size_t Sender::add_updates(std::span<const RecordLine> records, std::int64_t end_time_ns) noexcept {
+  const auto end = std::ranges::find_if(records, [end_time_ns](const Record& record) {
+    return is_control(record.update.kind) || record.origin_time_ns > end_time_ns;
+  });
+  const std::size_t count = encoder_.add_updates({records.begin(), end});
+  for (const Record& record : records.first(count)) state_->advance(record);
+  return count;
 }
 
 void Sender::send_through_rotation(std::int64_t now_ns) noexcept {

@@ -60,7 +60,8 @@ class Sender {
   [[nodiscard]] bool hold_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_overtaken() const noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
-  void add_plain_updates(std::uint64_t prefetch_count, std::int64_t end_time_ns) noexcept;
+  [[nodiscard]] bool follow_control_record(const Record& record) noexcept;
+  [[nodiscard]] std::size_t add_updates(std::span<const RecordLine> records, std::int64_t end_time_ns) noexcept;
   [[nodiscard]] std::int64_t repeat_recent_updates(std::size_t copy_count, std::int64_t now_ns) noexcept;
   void send_batch() noexcept;
   void send_through_rotation(std::int64_t now_ns) noexcept;
@@ -77,7 +78,7 @@ class Sender {
   ShardSender shard_sender_{context_};
   std::optional<StreamState> state_;
   Epoch started_epoch_;
-  std::array<RecordLine, 32> records_;  // Scratch space of add_plain_updates.
+  std::array<RecordLine, 64> records_;  // Scratch space.
 
   struct RecentSend {
     std::uint64_t ring_position = 0;  // Of its first new record.
@@ -88,7 +89,7 @@ class Sender {
 
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
 
-  std::uint64_t last_slot_count_ = 0;   // Of the last read_ring.
+  bool was_idle_ = false;               // The last poll reached the head of the ring, and sent nothing.
   std::uint64_t announced_cursor_ = 0;  // At the last announcement.
   bool has_new_heartbeat_ = false;
   std::int64_t hold_end_ns_ = kNoTimeNs;  // Set while the encoder has an unfinished batch.
