@@ -168,17 +168,21 @@ void LayoutSelector::add_sample(RecordType type, const std::byte* record, const 
   ++sample_count_;
 }
 
+// Any mixture of two layouts' fields is a layout. So a large sample takes one frame for each field, and delays none of
+// them by the whole fit.
 void LayoutSelector::fit_layout() noexcept {
-  std::size_t misfit_count = 0;
-  for (RowField field = 0; field < kLayoutFieldCount; ++field) {
+  for (std::size_t cost = 0; cost + sample_count_ <= kMaxSampleCount && next_field_ < kLayoutFieldCount;
+       cost += sample_count_) {
+    const RowField field = next_field_++;
     const std::size_t raw_count = field == kSpreadField ? trade_count_ : 0;
     const Values samples(samples_[field]);
     const FieldFitter fitter(field, samples.first(sample_count_ - raw_count), samples.last(raw_count));
-    misfit_count += fitter.fit_encodings(layout_.encodings[field]) * (field == kBidSizeField ? 2 : 1);
+    fit_misfit_count_ += fitter.fit_encodings(layout_.encodings[field]) * (field == kBidSizeField ? 2 : 1);
   }
   layout_.id_width = static_cast<std::uint8_t>(std::min<unsigned>(std::bit_width(sampled_id_bits_), kMaxIdWidth));
   constants_ = compute_constants(layout_);
-  expected_misfit_count_ = misfit_count * kWindowSize / sample_count_;
+  if (next_field_ < kLayoutFieldCount) return;
+  expected_misfit_count_ = fit_misfit_count_ * kWindowSize / sample_count_;
   start_sample(std::min(2 * sample_limit_, kMaxSampleCount), std::min(2 * interval_ + 1, kMaxSampleInterval - 1));
 }
 
@@ -192,7 +196,7 @@ void LayoutSelector::start_sample(std::size_t sample_limit, std::size_t interval
   sample_limit_ = sample_limit;
   interval_ = interval;
   skip_count_ = sample_count_ = trade_count_ = window_update_count_ = window_misfit_count_ = 0;
-  sampled_id_bits_ = 0;
+  sampled_id_bits_ = fit_misfit_count_ = next_field_ = 0;
 }
 
 }  // namespace furlong

@@ -52,6 +52,8 @@ class LayoutSelector {
   std::size_t sample_limit_ = kMinSampleCount;
   std::size_t sample_count_ = 0;
   std::size_t trade_count_ = 0;
+  RowField next_field_ = 0;           // Of the fit in progress.
+  std::size_t fit_misfit_count_ = 0;  // Of the samples, in the fields before next_field_.
   std::uint64_t sampled_id_bits_ = 0;
   std::size_t window_update_count_ = 0;
   std::size_t window_misfit_count_ = 0;
