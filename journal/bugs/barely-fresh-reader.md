@@ -28,6 +28,25 @@ idle 32-core machine. The later commit also has wire format 6 and whole events.
 | 22M/s, a second machine | 0.001, 0.001, 0.001 | 0.50, 0.45, 0.20 |
 | 22M/s, a third and slower one | Not run | 0.001, 0.000, 0.000 |
 
-So the target of 0.95 at 22M/s is missed. On the first two machines no reader was blind any more. On the third, readers stayed blind without a gap, once
-beside a reader that was live 98% of the time. That was not traced. The scenario's reader does more for a fresh update than for a late one, and a reader that
-is not live also pays for a diagnosis every `max_age`/4, so one that is within a few percent of its capacity may still settle near the margin.
+On the third machine, readers stayed blind without a gap, once beside a reader that was live 98% of the time.
+
+## A reader whose cost rises as its lag falls
+
+The scenario's reader times a whole batch at once while its updates fall into one bucket of the histogram, and each by itself nearer the writer. Any program that gains from batches
+is like that. Near its capacity, such a reader settles at the lag where its cost equals the rate. Two ranges of that lag had no exit:
+
+| Margin to the deadline | Why it stayed blind | Fix |
+|---|---|---|
+| From an eighth to half of `max_age` | It was fresh, but the hysteresis of `kLive` had no time limit once it was blind | It is live after being fresh for four times `max_age` |
+| Under an eighth | It showed nothing as fresh, but the lateness rules saw a fresh reader and took no snapshot | A snapshot after 200 ms there, if its own backlog is over a quarter of `max_age` |
+
+`CatchUp.SubscriberThatSettlesWithTooLittleMarginTakesASnapshot` and the fourth case of `Costs/CatchUp` fail without them. The scenario's reader also made one more query for each update while it was not
+live, so a stale one had less capacity than a live one. It now takes the same value from the delivery.
+
+Two local readers and no other host, on six CPUs of a busy machine, one run each. The later commit also [reads runs of slots at once](../reader-cost.md), which is most of the gain.
+
+| Rate | 8daf250: live fraction | Blind reader-seconds | After: live fraction | Blind reader-seconds |
+|---|---|---|---|---|
+| 30M/s | 0.99 | 0 | 0.99 | 0 |
+| 33M/s | 0.94 | 0 | 0.99 | 0 |
+| 36M/s | 0.0006 | 4.1 | 0.79 | 0 |

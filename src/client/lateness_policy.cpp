@@ -47,8 +47,20 @@ void LatenessPolicy::record_snapshot_attempt(std::int64_t start_ns, std::int64_t
 }
 
 void LatenessPolicy::record_live() noexcept {
-  snapshot_start_ns_ = kNoTimeNs;
+  snapshot_start_ns_ = deadline_reached_ns_ = kNoTimeNs;
   snapshot_cost_ns_ = 0;
+}
+
+// A subscriber whose cost rises as its lag falls can stop gaining with too little margin to be live. It is not late, so
+// check_lag would leave it blind.
+bool LatenessPolicy::has_settled_at_deadline(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  const std::int64_t fresh_until_ns = reader.get_fresh_until_ns();
+  if (!reader.may_have_backlog() || fresh_until_ns < now_ns - max_age_ns_) deadline_reached_ns_ = kNoTimeNs;
+  if (!reader.may_have_backlog() || fresh_until_ns < now_ns) return false;
+  if (deadline_reached_ns_ == kNoTimeNs) deadline_reached_ns_ = now_ns;
+  if (now_ns - deadline_reached_ns_ <= std::max(2 * max_lag_ns_, kMaxStaleReplayNs)) return false;
+  deadline_reached_ns_ = kNoTimeNs;
+  return reader.measure_lag().duration_ns > max_age_ns_ / 4;  // With less, the stream itself is late.
 }
 
 // True while the subscriber gains fast enough on a backlog that a takeover, a repair or a writer's restart has caused.

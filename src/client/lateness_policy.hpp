@@ -33,7 +33,8 @@ class LatenessPolicy {
   void record_live() noexcept;
 
   // True if a snapshot should replace the replay.
-  [[nodiscard]] bool check_lateness(const BatchReader& reader, std::int64_t now_ns) noexcept {
+  [[nodiscard]] bool check_lateness(const BatchReader& reader, bool is_live, std::int64_t now_ns) noexcept {
+    if (!is_live && !replay_until_lapped_ && has_settled_at_deadline(reader, now_ns)) return true;
     if (reader.get_fresh_until_ns() < now_ns) return !replay_until_lapped_ && check_lag(reader, now_ns);
     fresh_ns_ = now_ns;
     fresh_epoch_ = reader.get_state().epoch;
@@ -51,6 +52,7 @@ class LatenessPolicy {
     std::int64_t arrival_age_ns;  // The part of start_age_ns that this subscriber did not cause.
   };
 
+  [[nodiscard]] bool has_settled_at_deadline(const BatchReader& reader, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool check_lag(const BatchReader& reader, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool check_schedule(const BatchReader& reader, std::int64_t now_ns) noexcept;
 
@@ -63,6 +65,8 @@ class LatenessPolicy {
   std::int64_t caught_up_ns_ = kNoTimeNs;     // The poll before that one, which left no backlog.
   std::int64_t fresh_ns_ = kNoTimeNs;         // The last poll that started within max_age.
   Epoch fresh_epoch_;                         // At that poll.
+  // The first poll within max_age, of a subscriber that has since had a backlog under twice that, and not been live.
+  std::int64_t deadline_reached_ns_ = kNoTimeNs;
   std::int64_t last_poll_ns_ = kNoTimeNs;
   std::uint64_t caught_up_sequence_ = 0;
   std::optional<ReplaySchedule> schedule_;  // Of the backlog since caught_up_ns_.

@@ -9,6 +9,7 @@ namespace {
 
 // Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
 constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
+constexpr std::int64_t kMaxAgesPerHysteresis = 4;
 // After a reset, the publishers need this long for a message, an election and the first refreshes.
 constexpr std::int64_t kResetDurationNs = 120 * kMillisecondNs;
 // A diagnosis can stall the writer, so most polls keep the last one.
@@ -37,8 +38,12 @@ bool StatusTracker::update_status_not_live(std::int64_t now_ns) noexcept {
   const Status status = get_status(now_ns);
   // Hysteresis. A subscriber that is catching up and barely fresh would be stale again after its own on_status
   // callback, and so on at every poll, without ever gaining on the writer.
-  const bool is_live_withheld =
-      status == Status::kLive && batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 && is_catching_up(now_ns);
+  // One whose cost rises as its lag falls can settle short of that margin, so the hysteresis ends after a while.
+  if (status != Status::kLive || fresh_since_ns_ == kNoTimeNs)
+    fresh_since_ns_ = status == Status::kLive ? now_ns : kNoTimeNs;
+  const bool is_live_withheld = status == Status::kLive && batch_.fresh_until_ns - now_ns < batch_.max_age_ns / 2 &&
+                                now_ns - fresh_since_ns_ < kMaxAgesPerHysteresis * batch_.max_age_ns &&
+                                is_catching_up(now_ns);
   is_hysteresis_skipped_ = false;
   if (is_live_withheld || status == batch_.status) return false;
   set_status(status, now_ns);
@@ -62,6 +67,7 @@ void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   }
   counters[Counter::kReaderStatus].set(static_cast<std::uint64_t>(status));
   batch_.status = status;
+  fresh_since_ns_ = kNoTimeNs;
 }
 
 Status StatusTracker::get_status(std::int64_t now_ns) const noexcept {

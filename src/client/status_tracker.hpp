@@ -69,6 +69,7 @@ class StatusTracker {
 
   // While not live:
   StalePeriod period_;
+  std::int64_t fresh_since_ns_ = kNoTimeNs;  // Every poll since then has ended with a fresh state.
   Epoch period_epoch_;
   std::uint64_t period_generation_ = 0;  // Of period_epoch_.
   std::int64_t accounted_until_ns_ = kNoTimeNs;

@@ -211,7 +211,8 @@ PollStep SubscriberCore::begin_poll() noexcept {
   status_.record_poll(now_ns_, metrics_.get_callbacks_end_ns());
   if (segment_.is_check_due(now_ns_)) check_segment(now_ns_);
   lateness_.record_poll(reader_, now_ns_);
-  if (!gap_cause_ && lateness_.check_lateness(reader_, now_ns_)) gap_cause_ = GapCause::kLate;
+  if (!gap_cause_ && lateness_.check_lateness(reader_, batch_.status == Status::kLive, now_ns_))
+    gap_cause_ = GapCause::kLate;
   const bool is_long = now_ns_ - std::exchange(poll_start_ns_, now_ns_) < kFastPollNs && reader_.has_long_backlog();
   poll_update_limit_ = detail::PollBatch::kMaxUpdateCount * (is_long ? kBacklogBatchesPerPoll : 1);
   if (const auto& view = segment_.get_view(); batch_.is_conflating && view)

@@ -269,7 +269,7 @@ TEST_F(Lateness, PollsOfBacklogAreLongOnlyWhileCallbacksAreFast) {
   EXPECT_EQ(get_max_poll_size(), 64U);
 }
 
-TEST_F(Lateness, BarelyFreshSubscriberWithBacklogIsNotStaleBeyondBlindDeadline) {
+TEST_F(Lateness, BarelyFreshSubscriberWithBacklogIsLiveAfterFourTimesMaxAge) {
   subscribe();
   ASSERT_THAT(drain_after(2 * kMaxAgeNs), ElementsAre("stale"));
   const std::int64_t stale_time_ns = test_time_ns;
@@ -284,8 +284,8 @@ TEST_F(Lateness, BarelyFreshSubscriberWithBacklogIsNotStaleBeyondBlindDeadline) 
     publish_round();
     subscriber->poll(log);
   }
-  EXPECT_GT(test_time_ns - stale_time_ns, kSecondNs / 2);
-  EXPECT_LE(test_time_ns - stale_time_ns, kSecondNs);
+  EXPECT_GT(test_time_ns - stale_time_ns, 4 * kMaxAgeNs);
+  EXPECT_LE(test_time_ns - stale_time_ns, 6 * kMaxAgeNs);
 }
 
 TEST_F(Lateness, ShortBacklogIsReplayedHoweverOld) {

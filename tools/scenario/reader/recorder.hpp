@@ -31,7 +31,7 @@ class Recorder {
     if (delivery.epoch.counter > epoch_.counter) [[unlikely]] {
       append_continuation(delivery.epoch);
     }
-    record_deadline();
+    record_deadline(delivery.fresh_until_ns);
     if (is_timing_each_) callback_times_ns_[pending_count_] = read_clock_ns();
     const std::uint64_t sequence = delivery.sequence;
     const std::uint32_t index = pending_count_;
@@ -65,9 +65,11 @@ class Recorder {
   [[nodiscard]] DeliveryTotals get_totals() const noexcept { return {update_count_, digest_}; }
 
   // Called in each callback and after each poll. A live subscriber may repeat no status, whatever its deadline.
-  void record_deadline() noexcept {
+  // The deadline of a delivery is the subscriber's, unless its instrument is invalid.
+  void record_deadline(std::int64_t deadline_ns = kNeverFreshNs) noexcept {
     if (status_ == Status::kLive) return;
-    fresh_until_ns_ = std::max(fresh_until_ns_, subscriber_.get_fresh_until_ns());
+    if (deadline_ns == kNeverFreshNs) deadline_ns = subscriber_.get_fresh_until_ns();
+    fresh_until_ns_ = std::max(fresh_until_ns_, deadline_ns);
   }
   void find_scheduled_time(PendingDelivery& delivery) noexcept {
     delivery.scheduled_time_ns = scheduled_times_.get_time_ns(delivery.sequence + feed_offset_);
