@@ -14,6 +14,7 @@ using detail::PendingUpdate;
 using detail::PollBatch;
 
 constexpr std::uint64_t kSymbolPrefetchDistance = 16;
+constexpr std::uint64_t kMinConsecutiveCount = 8;
 
 // Unsigned, because the segment's content is not trusted to stay clear of overflow.
 std::uint64_t subtract_times(std::int64_t later_ns, std::int64_t earlier_ns) noexcept {
@@ -36,7 +37,7 @@ void BatchReader::start(const SegmentView& view, const StreamState& state, std::
   view_ = view;
   state_ = state;
   planner_ = {};
-  symbol_prefetch_position_ = state_prefetch_position_ = held_end_position_ = 0;
+  symbol_prefetch_position_ = held_end_position_ = 0;
   is_scanning_ = false;
   max_age_ns_ = max_age_ns;
   update_deadline_offset();
@@ -146,8 +147,7 @@ std::optional<GapCause> BatchReader::read_until(std::uint64_t end_position, Poll
     const std::uint64_t begin = state_.ring_position;
     const LapView lap = view_.get_lap(begin);
     const std::uint64_t count = std::min({end_position - begin, ReadPlanner::kMaxSlotCount, lap.get_slot_count()});
-    const std::optional<GapCause> gap_cause =
-        read_slots<StatePrefetch::kWhileCopying, false>(lap, count, std::identity(), batch);
+    const std::optional<GapCause> gap_cause = read_slots<false>(lap, count, std::identity(), batch);
     batch.deadline_rule = batch.deadline_rule.intersect(deadline_rule_);
     if (gap_cause) return gap_cause;
     if (state_.ring_position == begin) return GapCause::kLapped;
@@ -170,15 +170,12 @@ inline std::optional<GapCause> BatchReader::read_planned(PollBatch& batch, std::
   const std::uint64_t count = std::min({slot_count, max_count, lap.get_slot_count()});
   if (slot_count == ReadPlanner::kMaxSlotCount) {
     if (can_scan()) return read_indexed(batch, max_count);
-    if (detect_backlog(lap)) return read_backlog(lap, count, batch);
+    if (planner_.detect_backlog(view_, state_.ring_position))
+      return read_consecutive(lap, count, ReadPlanner::kBacklogPrefetchDistance, batch);
   }
   const std::uint64_t distance = planner_.get_prefetch_distance();
   for (std::uint64_t index = previous_distance; index < distance; ++index) lap.prefetch_record(index);
-  const auto get_index = [lap, distance](std::uint64_t index) {
-    lap.prefetch_record(index + distance);
-    return index;
-  };
-  return read_slots<StatePrefetch::kWhileCopying>(lap, count, get_index, batch);
+  return read_consecutive(lap, count, distance, batch);
 }
 
 std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_t max_count) noexcept {
@@ -186,7 +183,7 @@ std::optional<GapCause> BatchReader::read_indexed(PollBatch& batch, std::uint64_
   const IndexScan scan = scan_index(view_, table_, state_.ring_position, std::span(indexes).first(max_count));
   is_scanning_ = !scan.is_at_end;
   planner_.record_index_scan();
-  return read_slots<StatePrefetch::kWhileCopying>(
+  return read_slots(
       view_.get_lap(state_.ring_position), scan.slot_count, [&](std::uint64_t index) { return indexes[index]; }, batch);
 }
 
@@ -195,43 +192,43 @@ void BatchReader::expect_backlog() noexcept {
   if (is_scanning_) prefetch_index(view_, state_.ring_position);
 }
 
-// True if read_backlog applies. It needs each id to be its own handle.
-bool BatchReader::detect_backlog(const LapView& lap) noexcept {
-  return !table_.is_filtered() && table_.get_identity_count() == table_.get_instrument_count() &&
-         planner_.detect_backlog(view_, state_.ring_position) && lap.get_slot_count() >= 2 * ReadPlanner::kMaxSlotCount;
-}
-
-// Copying a batch takes less time than one cache miss, so the misses of its instruments start a batch earlier.
-std::optional<GapCause> BatchReader::read_backlog(const LapView& lap, std::uint64_t count, PollBatch& batch) noexcept {
-  const std::uint64_t begin = state_.ring_position;
-  const auto instruments = reinterpret_cast<std::uintptr_t>(table_.get_instruments().data());
-  const LapView local_lap = lap;
-  const std::uint64_t end_index = batch.is_updates_only ? 0 : count + ReadPlanner::kMaxSlotCount;
-#pragma GCC unroll 4
-  for (std::uint64_t index = std::max(state_prefetch_position_, begin) - begin; index < end_index; ++index) {
-    const auto [instrument_id, kind] = local_lap.peek_header(index);
-    detail::prefetch_fields(instruments + instrument_id * sizeof(detail::SubscribedInstrument), kind,
-                            prefetch_for_write);
+// Reads the leading slots that copy_consecutive_slots takes, and the rest one by one.
+std::optional<GapCause> BatchReader::read_consecutive(const LapView& lap, std::uint64_t count,
+                                                      std::uint64_t prefetch_distance, PollBatch& batch) noexcept {
+  std::uint64_t step_count = 0;
+  if (count >= kMinConsecutiveCount && !table_.is_filtered()) {
+    PendingUpdate* const updates = &batch.updates[batch.update_count];
+    const SlotRun run =
+        batch.is_updates_only
+            ? copy_consecutive_slots<StatePrefetch::kNone>(table_, lap, count, prefetch_distance, updates)
+            : copy_consecutive_slots<StatePrefetch::kWhileCopying>(table_, lap, count, prefetch_distance, updates);
+    step_count = run.step_count;
+    batch.update_count += run.update_count;
+    if (step_count != 0) {
+      const PendingUpdate& last = updates[step_count - 1];
+      state_.skip_plain(state_.ring_position + step_count - 1, last.sequence, last.origin_time_ns);
+    }
+    if (step_count == count) return std::nullopt;
   }
-  state_prefetch_position_ = std::max(state_prefetch_position_, begin + end_index);
-  const auto get_index = [local_lap](std::uint64_t index) {
-    local_lap.prefetch_record(index + ReadPlanner::kBacklogPrefetchDistance);
+  const LapView rest = view_.get_lap(state_.ring_position);
+  const auto get_index = [rest, prefetch_distance](std::uint64_t index) {
+    rest.prefetch_record(index + prefetch_distance);
     return index;
   };
-  return read_slots<StatePrefetch::kNone>(lap, count, get_index, batch);
+  return read_slots(rest, count - step_count, get_index, batch);
 }
 
 // Stops early at a slot that is not written yet, and after a record that changes more than its instrument's state and
 // binding. Every third update of a session's opening is a new definition, so a batch must not end there.
 // With CanRewind it stops before any such record that follows an unfinished event.
-template <StatePrefetch Prefetch, bool CanRewind, typename GetIndex>
+template <bool CanRewind, typename GetIndex>
 std::optional<GapCause> BatchReader::read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                 PollBatch& batch) noexcept {
   const std::uint64_t begin = state_.ring_position;
   for (std::uint64_t step = 0; step != count; ++step) {
     PendingUpdate* const updates = &batch.updates[batch.update_count];
     const auto get_run_index = [get_index, step](std::uint64_t index) { return get_index(step + index); };
-    const SlotRun run = copy_slot_run<Prefetch>(table_, lap, count - step, get_run_index, updates);
+    const SlotRun run = copy_slot_run(table_, lap, count - step, get_run_index, updates);
     batch.update_count += run.update_count;
     step += run.step_count;
     if (run.step_count != 0) {

@@ -91,10 +91,10 @@ class BatchReader {
   [[nodiscard]] std::optional<GapCause> read_open_event(detail::PollBatch& batch) noexcept;
   [[nodiscard]] std::optional<GapCause> read_until(std::uint64_t end_position, detail::PollBatch& batch) noexcept;
   [[nodiscard]] std::optional<GapCause> read_indexed(detail::PollBatch& batch, std::uint64_t max_count) noexcept;
-  [[nodiscard]] bool detect_backlog(const LapView& lap) noexcept;
-  [[nodiscard]] std::optional<GapCause> read_backlog(const LapView& lap, std::uint64_t count,
-                                                     detail::PollBatch& batch) noexcept;
-  template <StatePrefetch Prefetch, bool CanRewind = true, typename GetIndex>
+  [[nodiscard]] std::optional<GapCause> read_consecutive(const LapView& lap, std::uint64_t count,
+                                                         std::uint64_t prefetch_distance,
+                                                         detail::PollBatch& batch) noexcept;
+  template <bool CanRewind = true, typename GetIndex>
   [[nodiscard]] std::optional<GapCause> read_slots(const LapView& lap, std::uint64_t count, GetIndex get_index,
                                                    detail::PollBatch& batch) noexcept;
   void prefetch_later_symbols() noexcept;
@@ -114,7 +114,6 @@ class BatchReader {
   ReadPlanner planner_;
   bool is_scanning_ = false;  // The id index probably continues at the next position.
   std::uint64_t symbol_prefetch_position_ = 0;
-  std::uint64_t state_prefetch_position_ = 0;
   std::int64_t max_age_ns_ = 0;
   detail::DeadlineRule deadline_rule_;
 };

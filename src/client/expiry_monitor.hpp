@@ -63,10 +63,17 @@ class ExpiryMonitor {
     }
     arm();
     record_deadline(first_deadline_ns);
-    for (; end_index < batch.update_count; ++end_index) {
-      const std::int64_t deadline_ns = get_deadline(end_index);
-      if (deadline_ns < first_deadline_ns || is_check_due(deadline_ns)) break;
-    }
+    // One unsigned comparison excludes both an earlier deadline and one for which a check is due.
+    const std::uint64_t max_distance_ns =
+        is_enabled_ ? tolerance_ns_ - std::min(tolerance_ns_, get_distance_ns(deadline_ns_, first_deadline_ns))
+                    : get_distance_ns(first_deadline_ns, kNoDeadlineNs);
+    const std::int64_t first_origin_ns = batch.updates[batch.delivered_count].origin_time_ns;
+    const detail::PendingUpdate* const updates = batch.updates.data();
+    const detail::PendingUpdate* const end =
+        std::find_if(updates + end_index, updates + batch.update_count, [&](const detail::PendingUpdate& update) {
+          return get_distance_ns(first_origin_ns, update.origin_time_ns) > max_distance_ns;
+        });
+    end_index = static_cast<std::uint32_t>(end - updates);
     return end_index;
   }
 

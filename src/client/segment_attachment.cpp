@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <numeric>
 #include <stdexcept>
 #include <tuple>
 
@@ -34,7 +35,7 @@ bool SegmentAttachment::attach() {
   view_ = view;
   checked_cursor_ = 0;
   first_generation_ = UINT64_MAX;
-  read_first_generation();
+  record_first_generation(view_->read_last_state());
   error_.clear();
   if (publishes_counters_) publish_counters();
   return true;
@@ -65,10 +66,13 @@ void SegmentAttachment::publish_counters() {
 bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const StreamState* reader_state) noexcept {
   next_check_ns_ = now_ns + kCheckIntervalNs;
   const std::uint64_t cursor = view_ ? view_->load_cursor() : 0;
-  const bool is_idle = std::exchange(checked_cursor_, cursor) == cursor;
-  read_first_generation();
-  // Also while live, since the header can become unreadable.
-  if (view_ && reader_state != nullptr) read_last_state(*reader_state);
+  const std::uint64_t previous_cursor = std::exchange(checked_cursor_, cursor);
+  const bool is_idle = previous_cursor == cursor;
+  if (view_) {  // Also while live, since the header can become unreadable.
+    const StreamState state = read_recent_state(is_live && !is_idle, previous_cursor);
+    record_first_generation(state);
+    if (reader_state != nullptr) record_last_state(state, *reader_state);
+  }
   if (is_live && !is_idle) return false;
   // A mapping keeps a removed file's memory allocated, and the next writer may need it. While the old writer still
   // writes, its prices are good.
@@ -89,8 +93,14 @@ bool SegmentAttachment::check_segment(std::int64_t now_ns, bool is_live, const S
   return true;
 }
 
-void SegmentAttachment::read_last_state(const StreamState& reader_state) noexcept {
-  const StreamState state = view_->read_last_state();
+// On a busy stream, the checkpoint is almost as recent as the check, and needs no replay.
+StreamState SegmentAttachment::read_recent_state(bool is_live, std::uint64_t previous_cursor) const noexcept {
+  const std::optional<StreamState> checkpoint = is_live ? view_->read_checkpoint() : std::nullopt;
+  const bool is_recent = checkpoint && checkpoint->ring_position > std::midpoint(previous_cursor, checked_cursor_);
+  return is_recent ? *checkpoint : view_->read_last_state();
+}
+
+void SegmentAttachment::record_last_state(const StreamState& state, const StreamState& reader_state) noexcept {
   // A repeated generation can be behind the updates that the reader has yet to record.
   if (precedes(state, last_state_) || is_repeated_generation(state, reader_state)) return;
   last_state_ = state;
@@ -107,8 +117,7 @@ void SegmentAttachment::prepare_snapshot(const StreamState& reader_state) noexce
   if (is_repeated_generation(view_->read_last_state(), reader_state)) record_unread_state(reader_state);
 }
 
-void SegmentAttachment::read_first_generation() noexcept {
-  const StreamState state = view_ ? view_->read_last_state() : StreamState{};
+void SegmentAttachment::record_first_generation(const StreamState& state) noexcept {
   if (state.epoch != Epoch{}) first_generation_ = std::min(first_generation_, state.feed_generation);
 }
 

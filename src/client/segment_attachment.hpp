@@ -58,8 +58,9 @@ class SegmentAttachment {
   [[nodiscard]] bool may_follow(const StreamState& state) const noexcept;
   void record_state(const StreamState& state) noexcept;
   [[nodiscard]] bool is_repeated_generation(const StreamState& state, const StreamState& reader_state) const noexcept;
-  void read_last_state(const StreamState& reader_state) noexcept;
-  void read_first_generation() noexcept;
+  [[nodiscard]] StreamState read_recent_state(bool is_live, std::uint64_t previous_cursor) const noexcept;
+  void record_last_state(const StreamState& state, const StreamState& reader_state) noexcept;
+  void record_first_generation(const StreamState& state) noexcept;
   void record_unread_state(const StreamState& reader_state) noexcept;
   [[nodiscard]] bool is_in_known_session(const StreamState& state) const noexcept {
     return state.feed_session_id == version_.position.session_id && !is_new_generation(state);
@@ -76,7 +77,7 @@ class SegmentAttachment {
   std::uint64_t first_generation_ = UINT64_MAX;           // The first that it saw in the current segment.
   std::array<std::uint64_t, 16> followed_generations_{};  // Newest first.
   std::uint64_t checked_cursor_ = 0;
-  StreamState last_state_;  // The newest that read_last_state found in the current segment.
+  StreamState last_state_;  // The newest that a check found in the current segment.
   StateVersion version_;    // The latest of any segment that the reader used, as of the last check.
   FeedMark feed_mark_;      // Of version_.
   std::int64_t next_check_ns_ = kNoTimeNs;

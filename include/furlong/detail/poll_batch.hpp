@@ -203,7 +203,7 @@ struct PollBatch {
                          return later.update.kind == UpdateKind::kDefinition && later.instrument.index == handle;
                        });
   }
-  [[gnu::noinline]] void advance_states() noexcept {
+  [[gnu::noinline, gnu::flatten]] void advance_states() noexcept {
     // Local copies stay in registers across the stores.
     SubscribedInstrument* const table = instruments;
     const FeedGapMark gap_mark = feed_gap;
