@@ -34,6 +34,30 @@ is stale with `feed_late` until the clock is corrected. Continuing the old clock
 
 The library has no heartbeat thread, because that would vouch for a program that hangs.
 
+## A thread for fast calls
+
+A call was one system call for each line and publisher, so one update a call stopped at about 110,000 a second with two lines to one publisher.
+
+- A call sends at once while the mean time between calls exceeds that of a send, and for the first 100 µs of a burst. Always handing over would add the thread's wake-up at low rates, or keep it spinning.
+- Otherwise it appends to a queue, and the thread sends whatever came during its previous send. The thread spins for 50 µs after a send, and then blocks on the sockets, so it also answers probes and repairs.
+- A caller whose queue is 100 µs old sends it itself, so a thread without a CPU costs latency and no update.
+- Joined calls have the first one's feed time, which overstates the others' ages by one send.
+- The thread stops answering probes 100 ms after the last call. A call slews the clock by the drift since the previous one, which a reply just before it would not have allowed for.
+- `furlong feed` already sends all that is due in one call, so it turns the queue off, and stays on one CPU.
+
+`feed_sender_bench cpp|c RATE`, with a key, two lines and one receiver on loopback; three alternating runs against the library of 8daf250, on six CPUs of a busy machine. Latency ends at the receiver, in µs. No update was lost.
+
+| Calls a second | Interface | Before: p50 | p99 | After: p50 | p99 |
+|---|---|---|---|---|---|
+| 1,000 | C++ | 5.5-7.0 | 13-28 | 5.5-6.7 | 19-27 |
+| 1,000 | C | 5.3-6.2 | 11-40 | 6.0-6.6 | 19-26 |
+| 20,000 | C++ | 5.5-5.7 | 15-26 | 5.9-6.8 | 17-28 |
+| 20,000 | C | 5.7-5.9 | 20-30 | 5.5-6.3 | 13-40 |
+| 2M | C++ | Not held | | 10.6-11.7 | 54-58 |
+| 2M | C | Not held | | 8.9-12.1 | 46-53 |
+
+Unpaced, C++ went from 0.10-0.11M to 8.0-8.3M calls a second, and C from 0.11-0.13M to 4.4-9.6M. With the caller, the thread and the receiver on two CPUs, 2M/s held with a p99 of 8 ms.
+
 ## From the socket to admission
 
 `feed_receive_bench N`, both lines on loopback, on a quiet 32-vCPU AMD EPYC; five alternating runs, in ns an update. It includes the empty

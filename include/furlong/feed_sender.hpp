@@ -16,17 +16,23 @@ struct FeedSenderOptions {
   std::string address;          // One of feed.sender_addresses. Empty: the first that this machine has.
   bool sends_refreshes = true;  // Turn it off if the updates have their own refresh cycle.
   std::string stream;           // Its name in the file. Empty if the file has one stream.
+  // Turn it off if the program batches its updates itself: every call then sends before it returns.
+  bool queues_updates = true;
 };
 
 // Sends the live feed to every publisher, on lines A and B. It numbers the updates, stamps the session start and the
 // feed times, and restates every instrument once per feed.refresh_cycle. docs/feeds.md has the format.
 //
-// Call it from one thread. It has no thread of its own, so a program that hangs makes every reader stale. No call
-// waits for the network. arrival_time_ns is on get_time_ns(): no later than the arrival, at this host, of the call's
-// input and of any later input. A backlog therefore counts as age.
+// Call it from one thread. A call sends at once, unless calls come faster than they can be sent. A thread of the
+// library then batches them. It also answers the publishers' clock probes and repair requests, but sends no heartbeat,
+// so a program that hangs makes every reader stale. The destructor, exit and fork first send what is queued. After
+// fork, only one of the processes may make further calls.
+//
+// No call waits for the network. arrival_time_ns is on get_time_ns(): no later than the arrival, at this host, of the
+// call's input and of any later input. A backlog therefore counts as age.
 class FeedSender {
  public:
-  // Throws std::runtime_error for a bad configuration or a socket error.
+  // Throws std::runtime_error for a bad configuration or a socket error. The thread inherits the caller's affinity.
   explicit FeedSender(const FeedSenderOptions& options);
   FeedSender(FeedSender&&) noexcept;
   FeedSender& operator=(FeedSender&&) noexcept;

@@ -71,7 +71,8 @@ void run_feed(const FeedOptions& options) {
   FeedSender sender({.config_path = options.config_path,
                      .address = options.address,
                      .sends_refreshes = false,
-                     .stream = options.stream});
+                     .stream = options.stream,
+                     .queues_updates = false});
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
   PacedSource source(make_trace(feed, config.cluster.max_instruments, use, config.cluster.max_age_ns),
                      {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});

@@ -4,15 +4,14 @@
 
 #include <algorithm>
 #include <optional>
-#include <system_error>
 #include <utility>
 #include <vector>
 
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "feed/feed_source.hpp"
-#include "feed/live/line_sender.hpp"
 #include "feed/live/session_clock.hpp"
+#include "feed/live/threaded_line_sender.hpp"
 #include "feed/refresh_cycle.hpp"
 #include "feed/wall_clock.hpp"
 #include "os/logger.hpp"
@@ -21,7 +20,6 @@
 namespace furlong {
 namespace {
 
-constexpr std::int64_t kProbeCheckIntervalNs = 50 * kMicrosecondNs;  // The shortest wait of a probe adds to every age.
 constexpr std::int64_t kMaxSessionStartAgeNs = kMillisecondNs;
 
 // An empty address_text selects the first sender address that this machine has.
@@ -49,31 +47,31 @@ LineSenderOptions select_lines(const Config& config, const std::string& address_
 class FeedSender::Implementation {
  public:
   Implementation(const Config& config, const FeedSenderOptions& options)
-      : cluster_(config.cluster),
-        lines_(select_lines(config, options.address)),
+      : lines_(select_lines(config, options.address), options.queues_updates),
+        cluster_(config.cluster),
         clock_(config.feed.session_file.value_or("/dev/shm/furlong-" + cluster_.stream + ".feed-session"),
                cluster_.clock_drift_ppm / 2, get_wall_offset_ns),
         refresh_cycle_ns_(options.sends_refreshes ? config.feed.refresh_cycle_ns.value_or(kDefaultRefreshCycleNs) : 0) {
-    buffer_.reserve(2 * lines_.get_batch_size());
+    buffer_.reserve(2 * LineSender::get_batch_size());
     end_session();
   }
 
   PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
     if (updates.empty() && arrival_time_ns < time_ns_ + kFeedHeartbeatIntervalNs) return PublishResult::kAccepted;
-    const std::int64_t now_ns = get_time_ns();
-    if (!is_valid_arrival_time(arrival_time_ns, now_ns)) [[unlikely]] {
+    now_ns_ = get_time_ns();
+    if (!is_valid_arrival_time(arrival_time_ns, now_ns_)) [[unlikely]] {
       if (!updates.empty()) report_feed_gap();
       return PublishResult::kInvalidArrivalTime;
     }
-    time_ns_ = std::max(time_ns_, std::min(arrival_time_ns, now_ns));
+    time_ns_ = std::max(time_ns_, std::min(arrival_time_ns, now_ns_));
     if (session_start_ns_ == 0) [[unlikely]] {
       // An old first input must not date the session before that of a sender which has failed since.
-      const std::int64_t start_ns = now_ns - time_ns_ > kMaxSessionStartAgeNs ? now_ns : time_ns_;
+      const std::int64_t start_ns = now_ns_ - time_ns_ > kMaxSessionStartAgeNs ? now_ns_ : time_ns_;
       session_start_ns_ = clock_.start_session(start_ns, start_ns - time_ns_);
       get_logger()->info("started a feed session: session_start_ns={}", session_start_ns_);
     }
     // Refreshes share the updates' system call.
-    collect_refreshes(lines_.get_batch_size() - std::min(updates.size(), lines_.get_batch_size() / 2));
+    collect_refreshes(LineSender::get_batch_size() - std::min(updates.size(), LineSender::get_batch_size() / 2));
     if (std::exchange(has_unsent_jump_, false) && buffer_.empty() && updates.empty()) [[unlikely]]
       buffer_.push_back(make_invalidation(0, 0, 0));  // A heartbeat does not move the publishers' position.
     const std::size_t copied_count =
@@ -81,10 +79,6 @@ class FeedSender::Implementation {
     std::ranges::copy(updates.first(copied_count), std::back_inserter(buffer_));
     if (!buffer_.empty()) send_batch(buffer_);
     if (buffer_.empty() || copied_count != updates.size()) send_batch(updates.subspan(copied_count));
-    if (now_ns >= next_probe_check_ns_) [[unlikely]] {
-      next_probe_check_ns_ = now_ns + kProbeCheckIntervalNs;
-      lines_.answer_probes(session_start_ns_, [this] { return clock_.get_upper_bound_ns(get_time_ns()); });
-    }
     return apply_updates(updates);
   }
 
@@ -129,13 +123,9 @@ class FeedSender::Implementation {
   }
 
   void send_batch(std::span<const Update> updates) noexcept {
-    lines_.send({session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates});
+    const FeedBatch message{session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates};
+    lines_.send(message, clock_.get_bound(), now_ns_);
     next_sequence_ += updates.size();
-    const SocketStatistics& statistics = lines_.get_statistics();
-    if (statistics.send_errors.get() != 0 && !std::exchange(is_error_logged_, true)) [[unlikely]] {
-      get_logger()->warn("a send failed, and further failures are only counted: {}",
-                         std::generic_category().message(static_cast<int>(statistics.last_send_errno.get())));
-    }
   }
 
   // As a publisher does, so that a refresh never restates a value that an invalid update could have changed.
@@ -152,8 +142,8 @@ class FeedSender::Implementation {
     return first_error;
   }
 
+  ThreadedLineSender lines_;
   ClusterConfig cluster_;
-  LineSender lines_;
   SessionClock clock_;
   std::int64_t refresh_cycle_ns_;
   std::optional<RefreshCycle> refresh_cycle_;
@@ -161,9 +151,8 @@ class FeedSender::Implementation {
   std::int64_t session_start_ns_ = 0;
   std::uint64_t next_sequence_ = 1;
   std::int64_t time_ns_ = 0;  // The latest arrival time that was sent.
-  std::int64_t next_probe_check_ns_ = 0;
+  std::int64_t now_ns_ = 0;   // At the start of the current call.
   bool has_unsent_jump_ = false;
-  bool is_error_logged_ = false;
 };
 
 FeedSender::FeedSender(const FeedSenderOptions& options)

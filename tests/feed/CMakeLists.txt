@@ -9,7 +9,7 @@ target_compile_definitions(feed_test PRIVATE XXH_INLINE_ALL FURLONG_SOURCE_DIREC
 # CXX=clang++ cmake -B build/fuzz -G Ninja -DFURLONG_SANITIZERS=fuzzer-no-link,address,undefined
 # ninja -C build/fuzz feed_csv_fuzzer && build/fuzz/bin/feed_csv_fuzzer -max_total_time=60 build/fuzz/corpus/csv
 if(FURLONG_SANITIZERS MATCHES fuzzer)
-  foreach(format csv binary dbn recording datagram)
+  foreach(format csv binary dbn recording datagram repair)
     add_executable(feed_${format}_fuzzer parser_fuzzer.cpp)
     target_compile_definitions(feed_${format}_fuzzer PRIVATE XXH_INLINE_ALL FURLONG_FUZZED_FORMAT="${format}")
     target_include_directories(feed_${format}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -63,6 +63,29 @@ std::string make_datagram_sample() {
   return sample;
 }
 
+std::string make_repair_sample() {
+  constexpr char kAnswerOnLineA = 4;
+  std::string sample;
+  const auto append_datagram = [&](std::span<const std::byte> datagram, char control) {
+    sample += {static_cast<char>(datagram.size()), control};
+    sample.append(reinterpret_cast<const char*>(datagram.data()), datagram.size());
+  };
+  const TraceBlock block = make_sample_trace();
+  FeedEncoder encoder({kContractStream}, UINT8_MAX, true);
+  for (const std::size_t index : {0, 6, 3, 12, 21}) {
+    FeedBatch message{kContractTimeNs, index + 1, kContractTimeNs, 0,
+                      std::span(block.updates).subspan(index % 21, index == 21 ? 0 : 3)};
+    append_datagram(encoder.encode_batch(message).bytes, index == 3 ? kAnswerOnLineA : '\0');
+  }
+  FeedRepairCodec codec({kContractStream});
+  append_datagram(codec.encode_message({{.type = MessageType::kFeedRepairStatus}, kContractTimeNs, 3, 1, 10, 3, 1}),
+                  kAnswerOnLineA);
+  append_datagram(codec.encode_message({.session_start_ns = kContractTimeNs, .first_sequence = 2},
+                                       std::array{Range{2, 9}, Range{12, 40}}),
+                  '\0');
+  return sample;
+}
+
 std::vector<std::string> make_samples(const std::string& format) {
   if (format == "csv") return {encode_trace(make_sample_trace(), write_csv_feed)};
   if (format == "binary")
@@ -70,7 +93,7 @@ std::vector<std::string> make_samples(const std::string& format) {
             encode_trace(make_sample_trace(), write_binary_feed)};
   if (format == "dbn") return make_dbn_samples();
   if (format == "recording") return {make_recording_sample(), read_stored_file("version_1.recording").substr(0, 2000)};
-  return {make_datagram_sample()};
+  return {format == "repair" ? make_repair_sample() : make_datagram_sample()};
 }
 
 void mutate_bytes(std::string& bytes, std::mt19937_64& random) {
@@ -119,7 +142,7 @@ void save_seed(const std::string& format, const std::string& sample) {
 }
 
 class Parser : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::Values("csv", "binary", "dbn", "recording", "datagram"),
+INSTANTIATE_TEST_SUITE_P(Each, Parser, testing::Values("csv", "binary", "dbn", "recording", "datagram", "repair"),
                          [](const auto& test) { return test.param; });
 
 TEST_P(Parser, KeepsItsContractUnderMutation) {

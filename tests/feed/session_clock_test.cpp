@@ -31,7 +31,7 @@ class SessionClockTest : public testing::Test {
         const std::int64_t sender_time_ns = sink.now_ns - sink.now_ns / kMillisecondNs * 90;
         const std::int64_t feed_time_ns = clock.get_feed_time_ns(sender_time_ns);
         sink.admission.add_clock_sample(
-            {start_ns, sink.now_ns - 50 * kMicrosecondNs, clock.get_upper_bound_ns(sender_time_ns)});
+            {start_ns, sink.now_ns - 50 * kMicrosecondNs, clock.get_bound().get_upper_bound_ns(sender_time_ns)});
         ASSERT_EQ(sink.admission.admit_batch({start_ns, ++sequence, feed_time_ns, sink.now_ns, updates}, sink.now_ns),
                   PublishResult::kAccepted);
         ASSERT_LE(sink.now_ns - sink.get_origin_time_ns(), 51 * kMicrosecondNs) << "step_ns=" << step_ns;

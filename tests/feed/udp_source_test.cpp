@@ -86,7 +86,7 @@ TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
   std::optional<SourceClockSample> sample;
   poll_until([&] {
     sample = source_->take_clock_sample();
-    sender.answer_probes(kStartNs, [] { return kStartNs + 7; });
+    sender.answer_requests(kStartNs, [] { return kStartNs + 7; });
     return sample.has_value();
   });
   const SourceClockSample reply = sample.value_or(SourceClockSample{});
@@ -103,7 +103,7 @@ TEST_P(UdpSourceTest, RepliesOfAnEarlierSessionDoNotHideThoseOfTheCurrentOne) {
   std::int64_t reply_count = 0;
   std::set<std::int64_t> session_starts;
   poll_until([&] {
-    sender.answer_probes(kStartNs + reply_count % 2, [&] { return kStartNs + ++reply_count; });
+    sender.answer_requests(kStartNs + reply_count % 2, [&] { return kStartNs + ++reply_count; });
     if (const auto sample = source_->take_clock_sample()) session_starts.insert(sample->session_start_ns);
     return session_starts.size() == 2;
   });
@@ -189,7 +189,7 @@ TEST_P(UdpSourceTest, RepairsWhatOverflowedItsSocketAndKeepsTheArrivalTimeBefore
   std::uint64_t first_repaired_sequence = 0;
   poll_until([&] {
     sender.send({kStartNs, end_sequence, kStartNs});
-    sender.answer_probes(kStartNs, {});
+    sender.answer_requests(kStartNs, {});
     if (first_repaired_sequence == 0 && !received_.empty()) first_repaired_sequence = last_message_.first_sequence;
     EXPECT_TRUE(last_message_.updates.empty() || last_message_.arrival_time_ns < loss_time_ns);
     return last_message_.first_sequence == end_sequence;

@@ -1,6 +1,8 @@
 #include "furlong/feed_sender.hpp"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -63,7 +65,7 @@ session_file = "session"
   Config config_ = load_config(write_config());
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
   UdpSource source_{config_.feed, config_.cluster, config_.cluster.hosts[0], counters_.get()};
-  FeedSender sender_{{.config_path = config_.path}};
+  FeedSender sender_{{.config_path = config_.path, .queues_updates = false}};
   std::int64_t poll_time_ns_ = get_time_ns();
   std::int64_t time_ns_ = poll_time_ns_ - 60 * kSecondNs;
   std::vector<Update> opening_{make_definition(0, 0, make_symbol("IBM")), make_quote(0, 0, {1, 2, 3, 4})};
@@ -184,6 +186,77 @@ TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {
   EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
   EXPECT_GT(batches_.at(0).session_start_ns, first.session_start_ns);
   EXPECT_EQ(batches_.at(0).first_sequence, 1U);
+}
+
+// With the default options. A quote's source time is its index.
+class QueuingFeedSenderTest : public FeedSenderTest {
+ protected:
+  void send_quotes(std::int64_t end_index) {
+    for (; sent_count_ != end_index; ++sent_count_)
+      ASSERT_EQ(queuing_sender_->send(make_quote(0, sent_count_, {}), get_time_ns()), PublishResult::kAccepted);
+  }
+
+  bool poll_quotes() {
+    const FeedBatch* const batch = source_.poll(get_time_ns());
+    if (batch == nullptr) return false;
+    EXPECT_EQ(batch->first_sequence, received_count_ + 1);
+    EXPECT_GE(batch->feed_time_ns, feed_time_ns_);
+    feed_time_ns_ = batch->feed_time_ns;
+    EXPECT_TRUE(std::ranges::all_of(batch->updates,
+                                    [&](const Update& update) { return update.source_time_ns == received_count_++; }));
+    return true;
+  }
+
+  void receive_quotes(std::int64_t end_index) {
+    for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
+         received_count_ != end_index && !HasFailure();) {
+      ASSERT_LT(get_time_ns(), deadline_ns);
+      poll_quotes();
+    }
+  }
+
+  std::unique_ptr<FeedSender> queuing_sender_ = std::make_unique<FeedSender>(FeedSenderOptions{config_.path});
+  std::int64_t sent_count_ = 0;
+  std::int64_t received_count_ = 0;
+  std::int64_t feed_time_ns_ = 0;
+};
+
+TEST_F(QueuingFeedSenderTest, BatchesFastCallsAndSendsTheLastWithoutAFurtherCall) {
+  send_quotes(3000);
+  receive_quotes(3000);
+  EXPECT_LT((*counters_)[Counter::kFeedLineADatagrams].get(), 1500U);
+}
+
+TEST_F(QueuingFeedSenderTest, RepairsAnOverflowWithoutAFurtherCall) {
+  send_quotes(300'000);
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  while (poll_quotes() || source_.has_backlog()) continue;
+  send_quotes(300'001);  // It reveals the loss.
+  receive_quotes(300'001);
+  EXPECT_GT((*counters_)[Counter::kFeedRepairDatagrams].get(), 0U);
+}
+
+TEST_F(QueuingFeedSenderTest, DestructorSendsTheQueue) {
+  send_quotes(100);
+  queuing_sender_.reset();
+  receive_quotes(100);
+}
+
+TEST_F(QueuingFeedSenderTest, ChildOfForkContinuesTheSessionAndExitSendsTheQueue) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
+#endif
+  send_quotes(50);
+  std::fflush(nullptr);
+  const pid_t child = fork();
+  if (child == 0) {
+    send_quotes(100);
+    std::exit(0);  // NOLINT(concurrency-mt-unsafe)
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  receive_quotes(100);
 }
 
 }  // namespace

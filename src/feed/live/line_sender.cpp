@@ -10,7 +10,7 @@
 namespace furlong {
 namespace {
 
-constexpr int kMaxReceiveCount = 4;                               // For each socket, in one call of answer_probes.
+constexpr int kMaxReceiveCount = 4;                               // For each socket, in one call of answer_requests.
 constexpr std::int64_t kReceiveIntervalNs = 50 * kMicrosecondNs;  // The shortest wait of a probe adds to every age.
 
 std::size_t get_max_datagram_size(std::uint32_t mtu) {
@@ -85,8 +85,8 @@ void LineSender::send(const FeedBatch& message) noexcept {
     follow_interfaces();
 }
 
-void LineSender::answer_probes(std::int64_t session_start_ns,
-                               const std::function<std::int64_t()>& get_source_time_ns) noexcept {
+void LineSender::answer_requests(std::int64_t session_start_ns,
+                                 const std::function<std::int64_t()>& get_source_time_ns) noexcept {
   const std::int64_t now_ns = get_time_ns();
   if (now_ns < next_receive_ns_) return;
   for (const auto& socket : sockets_) {
@@ -104,7 +104,10 @@ void LineSender::answer_probes(std::int64_t session_start_ns,
       }
     }
   }
-  if (repair_server_) repair_server_->send_repairs(now_ns);
+  if (repair_server_ && repair_server_->has_requests()) {
+    repair_server_->send_repairs(now_ns);
+    repair_time_ns_ = now_ns;
+  }
   next_receive_ns_ = get_time_ns() + kReceiveIntervalNs;  // Live data has at least that much time between repairs.
 }
 
@@ -118,6 +121,13 @@ void LineSender::answer_probe(std::span<const std::byte> bytes, const Endpoint& 
   socket.send(source, {reply, reply.size()});
 }
 
+std::vector<int> LineSender::get_descriptors() const {
+  std::vector<int> descriptors;
+  descriptors.reserve(sockets_.size());
+  for (const auto& socket : sockets_) descriptors.push_back(socket->get_descriptor());
+  return descriptors;
+}
+
 void LineSender::reload_keys() noexcept {
   next_reload_ns_ = get_time_ns() + kSecondNs;
   try {
@@ -129,7 +139,7 @@ void LineSender::reload_keys() noexcept {
   }
 }
 
-// A sender has no thread of its own, and only a failed send shows that its interface may have been replaced.
+// Only a failed send shows that its interface may have been replaced.
 void LineSender::follow_interfaces() noexcept {
   error_count_ = get_statistics().send_errors.get();
   const std::int64_t now_ns = get_time_ns();

@@ -43,12 +43,17 @@ class LineSender {
   explicit LineSender(const LineSenderOptions& options);
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
-  // It first reloads the keys if they are a second old, since a sender has no thread that could.
+  // It first reloads the keys if they are a second old.
   void send(const FeedBatch& message) noexcept;
   // Replies to the waiting clock probes, and continues the repairs. It is cheap enough to follow every send, and to be
   // called in a spin loop. get_source_time_ns is called after each probe has been received; if empty, they get no
   // reply.
-  void answer_probes(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
+  void answer_requests(std::int64_t session_start_ns, const std::function<std::int64_t()>& get_source_time_ns) noexcept;
+  // Whether answer_requests has more to send, and when it last had.
+  [[nodiscard]] bool has_repairs() const noexcept { return repair_server_ && repair_server_->has_requests(); }
+  [[nodiscard]] std::int64_t get_repair_time_ns() const noexcept { return repair_time_ns_; }
+  // Of the sockets on which requests arrive.
+  [[nodiscard]] std::vector<int> get_descriptors() const;
 
   // Messages of this many updates typically take one system call, and larger ones raise the rate little.
   [[nodiscard]] static constexpr std::size_t get_batch_size() noexcept { return 2048; }
@@ -69,6 +74,7 @@ class LineSender {
   std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
   std::optional<FeedRepairServer> repair_server_;
   std::int64_t next_receive_ns_ = 0;
+  std::int64_t repair_time_ns_ = 0;
   std::uint64_t error_count_ = 0;
   std::int64_t next_follow_ns_ = 0;
 };

@@ -9,6 +9,16 @@
 
 namespace furlong {
 
+struct FeedClockBound {
+  std::int64_t last_feed_time_ns = 0;
+  std::int64_t offset_ns = 0;
+
+  // No feed time of an input up to time_ns is later. Unlike get_feed_time_ns, it leaves earlier inputs their times.
+  [[nodiscard]] std::int64_t get_upper_bound_ns(std::int64_t time_ns) const noexcept {
+    return std::max(last_feed_time_ns, time_ns + offset_ns);
+  }
+};
+
 // Stamps a sender's session starts and feed times. Neither follows a step back of the wall clock, and a session's feed
 // times follow no step at all. Every other time parameter is on get_time_ns().
 class SessionClock {
@@ -22,10 +32,7 @@ class SessionClock {
   [[nodiscard]] std::int64_t start_session(std::int64_t time_ns, std::int64_t backlog_ns = 0);
   // It never decreases within a session.
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t time_ns) noexcept;
-  // No feed time of an input up to time_ns is later. Unlike get_feed_time_ns, it leaves earlier inputs their times.
-  [[nodiscard]] std::int64_t get_upper_bound_ns(std::int64_t time_ns) const noexcept {
-    return std::max(state_.feed_time_ns, time_ns + state_.offset_ns);
-  }
+  [[nodiscard]] FeedClockBound get_bound() const noexcept { return {state_.feed_time_ns, state_.offset_ns}; }
 
  private:
   struct State {

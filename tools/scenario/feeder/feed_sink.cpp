@@ -45,7 +45,7 @@ class UdpSink final : public FeedSink {
   void answer_requests(std::int64_t session_start_ns, std::optional<std::int64_t> clock_offset_ns) override {
     std::function<std::int64_t()> get_source_time_ns;
     if (clock_offset_ns) get_source_time_ns = [offset_ns = *clock_offset_ns] { return get_time_ns() + offset_ns; };
-    sender_.answer_probes(session_start_ns, get_source_time_ns);
+    sender_.answer_requests(session_start_ns, get_source_time_ns);
   }
 
   [[nodiscard]] std::size_t get_max_batch_size() const override { return sender_.get_batch_size(); }

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <poll.h>
+
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "feed/live/line_sender.hpp"
+#include "feed/live/session_clock.hpp"
+#include "os/mapping.hpp"
+
+namespace furlong {
+
+// A LineSender for calls of any rate. A call sends at once while calls are further apart than a send takes. Faster ones
+// are queued for a thread, which joins all that came during its previous send. That thread also answers the publishers'
+// requests. It makes no message of its own.
+//
+// Invariant: messages leave in the order of the calls, and the thread does not block while one is queued. The
+// destructor, fork and exit send the queue.
+class ThreadedLineSender {
+ public:
+  // The thread inherits the caller's affinity. Throws what LineSender throws, or std::system_error.
+  ThreadedLineSender(const LineSenderOptions& options, bool is_queue_enabled);
+  ThreadedLineSender(const ThreadedLineSender&) = delete;
+  ThreadedLineSender& operator=(const ThreadedLineSender&) = delete;
+  // After recent updates, it first answers repair requests until they cease, for 20 ms to 1 s.
+  ~ThreadedLineSender();
+
+  // One thread calls it. Joined messages have the feed time of the first.
+  void send(const FeedBatch& message, const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept;
+
+  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return lines_.get_statistics(); }
+
+ private:
+  class Registry;
+
+  struct FeedClockState {
+    std::int64_t session_start_ns = 0;
+    FeedClockBound bound;
+    std::int64_t call_time_ns = 0;
+  };
+
+  struct Queue {
+    std::vector<FeedBatch> messages;
+    std::vector<Update> updates;  // It never grows, so the messages' spans stay valid.
+    FeedClockState clock;         // As of the last message.
+
+    [[nodiscard]] bool push_message(const FeedBatch& message) noexcept;
+  };
+
+  void start_thread();
+  void run_thread(const std::stop_token& stop_token) noexcept;
+  // Both return once there may be work.
+  void wait_for_queue(std::int64_t deadline_ns) const noexcept;
+  void wait_for_event(bool has_repairs) noexcept;
+
+  // False if the caller must send the queue and the message itself.
+  [[nodiscard]] bool queue_message(const FeedBatch& message, const FeedClockState& clock) noexcept;
+  // These need lines_mutex_.
+  bool send_queue() noexcept;
+  void send_message(const FeedBatch& message, const FeedClockState& clock) noexcept;
+  void answer_requests() noexcept;
+
+  // Of the calling thread.
+  const bool is_queue_enabled_;
+  bool needs_thread_ = false;  // In a child of fork.
+  std::int64_t call_end_ns_ = 0;
+  std::int64_t send_duration_ns_ = 0;
+  std::int64_t spare_time_ns_ = 0;  // The time between recent calls, minus what sending each at once would have taken.
+  std::int64_t queue_start_ns_ = 0;
+
+  alignas(64) std::mutex queue_mutex_;  // Locked after lines_mutex_.
+  Queue queue_;
+  bool is_thread_blocked_ = false;
+
+  // Only hints for the thread, which reads the queue under its mutex.
+  alignas(64) std::atomic<bool> has_queued_messages_ = false;
+  std::atomic<int> caller_cpu_ = -1;
+
+  alignas(64) std::mutex lines_mutex_;
+  LineSender lines_;
+  Queue sent_queue_;
+  FeedClockState clock_;
+  std::int64_t update_time_ns_ = 0;  // The call time of the last message that had updates.
+  bool is_error_logged_ = false;
+
+  FileDescriptor event_;             // Wakes the thread.
+  std::vector<pollfd> descriptors_;  // Of event_ and the sockets.
+  std::unique_ptr<std::jthread> thread_;
+};
+
+}  // namespace furlong
