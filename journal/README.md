@@ -34,6 +34,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)
 - [Whole feed events](feed-events.md)
+- [Stated losses reach every publisher](stated-losses.md)
+- [The rate of the default refresh cycle](refresh-rate.md)
 - [Spans of updates, and a subscriber without a table](update-spans.md)
 - [Conflation in the subscriber](conflation.md)
 - [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)

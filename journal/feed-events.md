@@ -22,9 +22,13 @@ set the flag on every update, and a C program that zeroes its updates never sets
 Chosen: an event ends with the first message whose last update has the flag. It needs no state, so every host and reader agrees. A refresh and
 a message without updates also end one, since handlers assign `flags = kRefreshFlag`, and an upstream end can yield no update.
 
-An update without the flag is the same input from a feed that has no flags and from one whose event goes on. The publisher resolves that once: it
-sets the flag itself until the feed has flagged a quote, a trade or a user value. Files have lookahead, so there an event also ends when both
-the time and the source time advance. That covers DBN records without `F_LAST`, and recordings whose filter removed the flagged update.
+An update without the flag is the same input from a feed that has no flags and from one whose event goes on. The publisher first resolved that by setting the flag itself until the
+feed had flagged a quote, a trade or a user value, which split [a session's first event](bugs/first-event-of-a-session.md). It now takes the flag literally, and only the C API has such a default.
+A refresh continues its event with [`kRefreshInEventFlag`](bugs/refresh-inside-replayed-message.md).
+
+Files have lookahead, so there an event also ends when both the time and the source time advance. That covers DBN records without `F_LAST`, and stored files whose feed had no flags or whose filter
+removed the flagged update, so the rule cannot be deleted. Furlong's own writers never depend on it: a recording has a stale marker where an event paused. A CSV dropped that marker, and its backtest split the event
+(`RecordedEvent.EventThatPausedIsWholeInACsv`). The conversion now schedules the first part at the time at which the event resumed. Moving the rest back instead would show prices early.
 
 ## How a reader keeps it whole
 

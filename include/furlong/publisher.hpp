@@ -68,9 +68,9 @@ class Publisher {
   // a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns = kNoFeedTime) noexcept;
 
-  // States that updates are missing, and no jump in a sequence shows it. If this publisher is active, readers get a
-  // feed gap at once. Another publisher may then supply the state, until its handler states the loss too. This one
-  // never takes a table from before the loss again, unless its next call is a jump, which then counts as that loss.
+  // States that the feed lost updates that no jump in a sequence will show. With a sequenced feed, every reader gets a
+  // feed gap, also if this publisher is a standby. To let another publisher supply a lost message, skip its sequence
+  // instead.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.

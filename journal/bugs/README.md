@@ -65,7 +65,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [One crash of the feed stopped `furlong up`](feed-crash-stops-up.md)
 - [`furlong feed --exit-at-end` never exited after a stale end](feed-stale-end.md)
 - [A `[feed]` table without `source` published synthetic prices](feed-table-without-source.md)
-- [A session's first event can show in part (open)](first-event-of-a-session.md)
+- [A session's first event showed in part](first-event-of-a-session.md)
 - [A child of fork crashed in `~Publisher`](forked-child-destructor.md)
 - [A forwarded feed gap applied at its batch's end](forwarded-gap-in-batch.md)
 - [A full arbiter skipped updates that the other line had](full-arbiter.md)
@@ -151,7 +151,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Misses of the recovery and failover deadlines in audits](recovery-deadline-misses.md)
 - [A refresh burst overflowed the send buffer](refresh-burst.md)
 - [Symbol moves multiplied the refresh](refresh-grows.md)
-- [A refresh inside a replayed message ends its event](refresh-inside-replayed-message.md)
+- [A refresh inside a replayed message ended its event](refresh-inside-replayed-message.md)
 - [The refresh cycle repeated the last trade](refresh-repeats-trade.md)
 - [A refresh after the stream's last event blocks an unsequenced standby, or lets it take prices back](refresh-replaces-stream-mark.md)
 - [A failover during a repair cost a snapshot](refusal-outlives-epoch.md)
@@ -241,6 +241,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A wrong session together with a clock step needs two commands](two-reset-commands.md)
 - [Datagrams were not authenticated](unauthenticated-datagrams.md)
 - [A standby with other ids continued the stream](unchecked-ids.md)
+- [A stated loss vanishes if no other publisher hears of it (open)](unannounced-stated-loss.md)
 - [A snapshot hid a standby's differing update](uncompared-update.md)
 - [The rule for unfollowed epochs ended too early, and reclaimed too much](unfollowed-epoch-remainders.md)
 - [An epoch that no host followed displaced the healthy publisher](unfollowed-epoch.md)

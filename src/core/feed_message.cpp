@@ -36,7 +36,7 @@ std::string_view describe_result(PublishResult result) noexcept {
       return "feed_time_ns must not decrease with the sequence, so the source has probably restarted under the same "
              "session_start_ns; restart it with a later one, or run `furlong reset-feed`";
     case PublishResult::kSnapshotNotNeeded:
-      return "a snapshot replaces only a table that has a feed gap; to skip missing messages, call publish_feed_gap "
+      return "a snapshot replaces only a table that has a feed gap; to skip missing messages, publish a later one "
              "first";
     case PublishResult::kUnorderedFeed:
       return "a feed without sequences can have a standby only if each call has a feed_time_ns and the cluster file "

@@ -114,6 +114,23 @@ TEST_F(RecordedEvent, RefreshInsideAMessageSplitsNoEvent) {
   EXPECT_THAT(run_backtest(export_recording()), ElementsAre(1));
 }
 
+TEST_F(RecordedEvent, EventThatPausedIsWholeInACsv) {
+  start_recorder({});
+  Update first = make_bid(0, 1);
+  first.flags = 0;
+  Update last = make_bid(1, 1);
+  last.source_time_ns = 2;
+  for (const Update& update : {first, last}) {
+    RecordedStream::get_clock_ns() += kMicrosecondNs;
+    stream_.publish_update(update);
+    stream_.continue_in_next_epoch();  // The recorder then delivers the first part by itself.
+    stream_.record_all();
+  }
+  stream_.finish_recording();
+  run_backtest(get_parts_pattern());
+  run_backtest(export_recording());
+}
+
 TEST_F(RecordedEvent, ExportedSnapshotShowsNoDefaultVolume) {
   start_recorder({});
   stream_.publish_update(make_trade(0, 1, {1, 500}));

@@ -95,7 +95,9 @@ class FlatTrace final : public BufferedTrace {
   bool decode_next() override {
     if (!input_.has_entry()) {
       if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) != kMaxScheduledTimeNs) on_stale_period_();
-      return false;
+      const bool has_open_event = !open_event_.empty();
+      flush_event();
+      return has_open_event;
     }
     for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
     return true;
@@ -144,20 +146,31 @@ class FlatTrace final : public BufferedTrace {
     // Each update becomes a message of its own, so only its flags can continue the event.
     if (detail::continues_event(update)) continue_event(update);
     detail::set_feed_step(update, detail::kFinalStep);
-    append_entry(input_.get_time_ns(), update);
+    if (!std::exchange(is_event_paused_, false) && input_.get_time_ns() != output_time_ns_) flush_event();
     output_time_ns_ = input_.get_time_ns();
+    if (on_stale_period_ && detail::continues_event(update)) return open_event_.push_back(update);
+    flush_event();
+    append_entry(output_time_ns_, update);
+  }
+
+  // Without its stale marker, an event that paused would end where time advances. So it plays when it resumed.
+  void flush_event() {
+    for (const Update& update : open_event_) append_entry(output_time_ns_, update);
+    open_event_.clear();
   }
 
   void convert_freshness(const Update& marker) {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
     if (marker.kind == kStaleMarker) {
       stale_since_ns_ = std::min(stale_since_ns_, input_.get_time_ns());
+      is_event_paused_ = true;
     } else if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) < input_.get_time_ns()) {
       on_stale_period_();
     }
   }
 
   void emit_feed_gap(std::uint64_t missing_count) {
+    flush_event();
     if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
     // Without freshness markers, only the gap can end the old values at the start of the stale period before it.
     output_time_ns_ = std::max(output_time_ns_, std::min(stale_since_ns_ + 1, input_.get_time_ns()));
@@ -172,6 +185,7 @@ class FlatTrace final : public BufferedTrace {
 
   void restate_defaults(std::uint32_t id) {
     if (!needs_defaults() || !table_.is_defined(id)) return;
+    flush_event();
     InstrumentState state = table_.get_state(id);
     state.valid_fields &= kStatusValid | kTradeValid | kVolumeValid;
     restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
@@ -184,6 +198,8 @@ class FlatTrace final : public BufferedTrace {
   std::int64_t output_time_ns_ = 0;  // Of the last update or feed gap.
   std::int64_t source_time_ns_ = 0;
   std::optional<Update> snapshot_update_;  // The last one that was read.
+  std::vector<Update> open_event_;         // Updates at output_time_ns_ that are held while their event continues.
+  bool is_event_paused_ = false;           // A stale marker has followed the last update.
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
   bool has_output_gap_ = false;

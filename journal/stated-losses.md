@@ -1,0 +1,37 @@
+# Stated losses reach every publisher
+
+## Problem
+
+[Rule 2](feed-rules.md#2-the-stream-is-a-function-of-the-numbered-messages) made `publish_feed_gap()` a loss of one publisher, which another may supply. Scripted clusters showed a fresh price from before the loss in three cases:
+
+- Only a standby calls it. In 0.3 every reader got a gap, so this changed silently.
+- A jump follows the call directly, and the publisher guessed that the two were one loss.
+- The handler restarts. It has forgotten its statement, and copies or rebuilds a table without the gap.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Delete the function | Safe, but the compiler cannot tell a sequenced use from an unsequenced one, so every caller breaks |
+| A statement starts a generation | The position can go back, and a handler that states an old loss while it rewinds resets the stream |
+| The standby takes over with its gap | It needs the election, and a standby that is behind must freeze its host's segment |
+| The other publishers state the loss at their own position | Each statement is then later than the last, without end |
+| **Publishers exchange the highest stated sequence** | Chosen: one number that never decreases in a session |
+
+## Rule
+
+A publisher announces its stated sequence to the others before it writes the gap, and then every 5 ms. Each keeps the maximum. Once its feed has reached that sequence, its table has a feed gap there or later,
+and it neither copies nor continues a table without one. One bit of the feed mark says that the session has had a stated loss. A publisher that restarts takes its segment's last gap as the bound.
+
+The bound was first announced too. Seed 3386 with `reported_losses` showed the cost: the last gap was that of a later snapshot, so a restart gave every reader another gap.
+
+## Cost
+
+- A stated loss is never supplied by another handler, as in 0.3. A handler that knows which message it lost skips its sequence.
+- The ITCH example stated a loss only to load a later snapshot. Before the first message, `load_snapshot` now accepts that by itself.
+- [A loss that no other publisher hears of](bugs/unannounced-stated-loss.md) can still vanish.
+
+## Tests
+
+Five `StatedLoss` tests failed before, for either handler. The simulation's rule was "a loss that every handler has stated is a feed gap", and is now that for any running handler. Its rule of completeness counts from the moment at which
+a publisher learned of a stated loss. A late standby need not supply a table while any publisher has a stated sequence; before, that ended with the process that stated it (seed 3256).
