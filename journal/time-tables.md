@@ -171,6 +171,11 @@ One run of 9 s each, at 8daf250 with the parameters changed. Cells are ms until 
 - **The median host's losses were false.** They were late shards, and vanish with a longer reorder timeout.
 - **The last hosts lose 60% of their CPU time.** All their paths are late together, so a repair or a snapshot only adds to their backlog.
 
+### With a repaired feed and measured elections
+
+The question: with the feed's repair, the standby in the rotation and elections by measured delays, which gaps and takeovers are left on 60 machines, and is an eager or a tolerant election better there?
+The simulation cannot say, because a takeover costs nothing in it.
+
 ### `unicast-design-load` on one machine
 
 Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.
