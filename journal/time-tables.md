@@ -176,6 +176,25 @@ One run of 9 s each, at 8daf250 with the parameters changed. Cells are ms until 
 The question: with the feed's repair, the standby in the rotation and elections by measured delays, which gaps and takeovers are left on 60 machines, and is an eager or a tolerant election better there?
 The simulation cannot say, because a takeover costs nothing in it.
 
+Commit c1355ba with rings of 4M slots, in the order of the runs, which lasted 9 or 15 s. All but the first have a reorder timeout of 50 ms. Raw sockets ran three times in between:
+a p50 of 12 to 13.5 ms, a p99 of 99 to 121 ms, and 249 to 945 ms on the last host.
+
+| Variant | Active publisher's stolen cores, of 8 | Epochs | Feed updates lost | Median reader: p50, ms | p99 | Time live | Last host's p99 | Snapshots after the first |
+|---|---|---|---|---|---|---|---|---|
+| Reorder timeout of at most 12 ms | 0.9 | 1 | 0 | 8.6 | 54 | 100% | 1,660 | 8 |
+| | 0.7 | 1 | 0 | 9.8 | 53 | 100% | 1,325 | 7 |
+| Eager election | 2.4 and 3.0 | 5 | 0 | 14 | 114 | 99.0% | 2,615 | 12 |
+| 8 data shards, a batch in 2 ms | 1.6 and 2.6 | 2 | 0 | 25 | 134 | 95.2% | 1,451 | 1 |
+| | 1.6 and 2.3 | 3 | 0 | 23 | 144 | 98.0% | 2,949 | 2 |
+| 8 data shards, a batch in 2 ms | 0.7 or 3.7 | 1 | 0 | 15 | 92 | 99.8% | 689 | 1 |
+| | 3.0 or 3.6 | 1 | 0 | 23 | 283 | 93.4% | 441 | 0 |
+
+- **No feed update is lost any more,** and the median host's 17 false losses in a run are gone with the longer timeout, which is now half of `max_age`.
+- **The eager election stays off.** Its run had five epochs and no better latency, though on busier machines.
+- **Eight shards stay off.** They cut a host's input from 44 to 37 MB/s, but the latency follows the publisher's stolen time and not the code.
+- **What is left are one to three hosts that lose over half of their CPU time.** There, 21 readers took 0.67 cores and kept the receiver's threads queued for 1.07. The systemd units now give the daemons precedence,
+  and `run-machine` does what the other scenarios always did. That is a change of the harness too.
+
 ### `unicast-design-load` on one machine
 
 Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.

@@ -149,6 +149,19 @@ TEST_F(ShardTest, HoldsABatchUntilItsPredecessorArrivesOrIsOverdue) {
   EXPECT_TRUE(receiver.release_batches(now_ns + 6 * kMillisecondNs, on_batch));
 }
 
+TEST_F(ShardTest, WaitsUpToHalfOfMaxAgeAfterALongReordering) {
+  config.max_age_ns = 100 * kMillisecondNs;
+  const SentDatagram late_fragment = encode_batch(make_bytes(10))[0];
+  receive_fragment(encode_batch(make_bytes(10))[0]);
+  now_ns += 30 * kMillisecondNs;
+  receive_fragment(late_fragment);
+
+  static_cast<void>(encode_batch(make_bytes(10)));
+  receive_fragment(encode_batch(make_bytes(10))[0]);
+  EXPECT_FALSE(receiver.release_batches(now_ns + 49 * kMillisecondNs, on_batch));
+  EXPECT_TRUE(receiver.release_batches(now_ns + 50 * kMillisecondNs, on_batch));
+}
+
 TEST_F(ShardTest, ReleasesEachCompleteBatchOnceUnderHeavyLossAndReordering) {
   std::multiset<std::uint64_t> expected;  // Hashes.
   std::vector<SentDatagram> in_flight;

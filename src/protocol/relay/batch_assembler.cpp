@@ -5,8 +5,6 @@
 namespace furlong {
 namespace {
 
-// Below the silence after which a Receiver asks the recovery servers for the head of the stream.
-constexpr std::int64_t kMaxReorderTimeoutNs = 12 * kMillisecondNs;
 constexpr std::int64_t kMaxInitialReorderTimeoutNs = 4 * kMillisecondNs;
 constexpr std::int64_t kReorderDelayHalfLifeNs = 500 * kMillisecondNs;
 
@@ -68,7 +66,7 @@ void BatchAssembler::complete_batch(Slot& slot, std::int64_t now_ns) noexcept {
     next_decay_ns_ = now_ns + kReorderDelayHalfLifeNs;
     reorder_delay_ns_ /= 2;
   }
-  reorder_delay_ns_ = std::clamp(now_ns - slot.overtaken_ns, reorder_delay_ns_, kMaxReorderTimeoutNs);
+  reorder_delay_ns_ = std::clamp(now_ns - slot.overtaken_ns, reorder_delay_ns_, get_max_forwarding_delay_ns(config_));
   for (; complete_end_number_ < slot.batch_number; ++complete_end_number_) {
     get_slot(complete_end_number_).overtaken_ns = now_ns;
   }
@@ -77,7 +75,8 @@ void BatchAssembler::complete_batch(Slot& slot, std::int64_t now_ns) noexcept {
 
 void BatchAssembler::skip_overdue_batches(std::int64_t drained_ns) noexcept {
   const std::int64_t min_timeout_ns = std::min(config_.max_age_ns / 4, kMaxInitialReorderTimeoutNs);
-  const std::int64_t timeout_ns = std::clamp(2 * reorder_delay_ns_, min_timeout_ns, kMaxReorderTimeoutNs);
+  const std::int64_t timeout_ns =
+      std::clamp(2 * reorder_delay_ns_, min_timeout_ns, get_max_forwarding_delay_ns(config_));
   for (; next_number_ < complete_end_number_; ++next_number_) {
     const Slot& slot = get_slot(next_number_);
     if (slot.state == SlotState::kComplete) return;

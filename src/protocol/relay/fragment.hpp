@@ -59,6 +59,11 @@ static_assert(sizeof(FragmentHeader) == sizeof(WireHeader) + 40);
   return host.is_forwarding_allowed && !host.is_publisher && !host.is_removed;
 }
 
+// The longest that a host waits for a late shard. It leaves the other half of max_age for a repair.
+[[nodiscard]] inline std::int64_t get_max_forwarding_delay_ns(const ClusterConfig& config) noexcept {
+  return std::clamp(config.max_age_ns / 2, 12 * kMillisecondNs, 50 * kMillisecondNs);
+}
+
 // Writes a fragment at the start of `output`, and returns its size.
 std::size_t write_fragment(const HostContext& context, FragmentHeader header, std::span<const std::byte> payload,
                            std::span<std::byte> output) noexcept;

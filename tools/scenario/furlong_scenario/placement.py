@@ -5,7 +5,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from .topology import ProcessPlan, Topology
+from .scenario import ReaderGroup
+from .topology import Topology
 
 SHARED_CORES_PER_HOST = 3
 READER_NICE_INCREMENT, FILTERED_READER_NICE_INCREMENT = 7, 13
@@ -33,11 +34,11 @@ class Placement:
                 Path(f"/proc/{process_id}/autogroup").write_text(str(nice_value))
 
 
-def choose_nice_increment(plan: ProcessPlan) -> int:
-    """On real hosts each process has the cores that it needs. Here daemons go first, then the busiest readers."""
-    if plan.reader is None or plan.spinning_thread_count:
+def choose_nice_increment(reader: ReaderGroup | None) -> int:
+    """On shared cores the daemons go first, as under their systemd units, and then the busiest readers."""
+    if reader is None:
         return 0
-    return FILTERED_READER_NICE_INCREMENT if plan.reader.is_filtered else READER_NICE_INCREMENT
+    return FILTERED_READER_NICE_INCREMENT if reader.is_filtered else READER_NICE_INCREMENT
 
 
 def place_processes(topology: Topology) -> dict[str, Placement]:
@@ -61,7 +62,7 @@ def place_processes(topology: Topology) -> dict[str, Placement]:
         name: Placement(
             own_cpus[name],
             () if own_cpus[name] or plan.role == "recovery" else shared_cpus.get(plan.host_name, ()),
-            choose_nice_increment(plan),
+            0 if plan.spinning_thread_count else choose_nice_increment(plan.reader),
         )
         for name, plan in topology.processes.items()
     }

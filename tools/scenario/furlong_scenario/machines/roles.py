@@ -15,6 +15,7 @@ from typing import Any
 
 from ..configuration import Config, get_mtu, make_subscriber_options
 from ..keys import make_feeder_key_options
+from ..placement import Placement, choose_nice_increment
 from ..processes import FEEDER_FINISHED, Incarnation, Process, Word
 from ..scenario import ReaderGroup
 from ..system import SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, run_command
@@ -164,11 +165,16 @@ class HostRun:
         daemon_roles += ["recovery"] * bool({"publisher", "recovery"} & set(roles))
         self.daemons = [self.make_process(role, partial(self.make_daemon_command, role)) for role in daemon_roles]
         groups = [group for group in plan.readers for _ in range(group.count)]
-        readers = {f"reader{index}": group for index, group in enumerate(groups)} | {OBSERVER_NAME: OBSERVER}
-        self.readers = [self.make_process(name, partial(self.make_reader_command, readers[name])) for name in readers]
+        self.readers = [
+            self.make_process(f"reader{index}", partial(self.make_reader_command, group), choose_nice_increment(group))
+            for index, group in enumerate(groups)
+        ]
+        self.readers.append(self.make_process(OBSERVER_NAME, partial(self.make_reader_command, OBSERVER)))
 
-    def make_process(self, name: str, make_command: Callable[[Incarnation], list[str]]) -> Process:
-        return Process(name, self.directory, make_command, self.handle_crash)
+    def make_process(
+        self, name: str, make_command: Callable[[Incarnation], list[str]], nice_increment: int = 0
+    ) -> Process:
+        return Process(name, self.directory, make_command, self.handle_crash, Placement(nice_increment=nice_increment))
 
     def handle_crash(self, process: Process, exit_status: int) -> None:
         self.summary["crashes"].append(f"{process.name}: exit_status={exit_status}: {process.read_log_tail()}")
