@@ -230,7 +230,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--key,!--no-key", settings.cluster.has_key, "Whether datagrams are authenticated");
   app.add_option("--backlog", settings.backlog_size, "Updates of a round")->check(CLI::Range(10'000, 300'000));
   app.add_option("--call-size", settings.call_size, "Updates of a FeedSender call")->check(CLI::Range(1, 65'536));
-  app.add_option("--rounds", settings.round_count)->check(CLI::Range(1, 10'000));
+  app.add_option("--rounds", settings.round_count)->take_last()->check(CLI::Range(1, 10'000));
   app.add_option("--readers", settings.reader_count, "Spinning subscribers on each host")->check(CLI::Range(0, 20));
   app.add_option("--seed", settings.generator.seed);
   app.add_option("--intervals", settings.intervals_path, "Writes each round's role, CPU, times and update count here");
