@@ -3,6 +3,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <span>
 
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/detail/feed_event.hpp"
@@ -87,6 +88,15 @@ struct HeaderColumns {
       : instrument_ids(headers & UINT32_MAX),
         kinds(headers >> 8 * offsetof(Update, kind) & UINT8_MAX),
         feed_steps(headers >> 8 * offsetof(Update, reserved)) {}
+
+  [[nodiscard, FURLONG_AVX512]] static HeaderColumns load_headers(std::span<const Update, kGroupSize> updates) noexcept {
+    constexpr std::size_t kWordCount = sizeof(Update) / 8;
+    WordOctet headers{};
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < kGroupSize; ++index)
+      headers = load_lanes(headers, 1U << index, std::as_bytes(updates).data() + 8 * index * (kWordCount - 1));
+    return HeaderColumns(headers);
+  }
 
   // True if every kind is_plain, and every id is below instrument_count.
   [[nodiscard, FURLONG_AVX512]] bool are_plain(std::uint64_t instrument_count) const noexcept {

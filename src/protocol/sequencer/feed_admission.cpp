@@ -16,8 +16,7 @@ constexpr std::uint64_t kMaxPlausibleJump = 1U << 16U;         // In messages.
 // After a start from a snapshot, a handler's running maximum of the feed times lacks the earlier messages.
 constexpr std::int64_t kSnapshotJitterNs = 100 * kMillisecondNs;
 
-// True if the sink can take `updates` as they are.
-inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+inline bool is_each_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
   const std::uint32_t max_instruments = config.max_instruments;
   return std::ranges::all_of(updates, [&](const Update& update) {
     // The kind minus that of a quote, with the feed step above it.
@@ -28,6 +27,31 @@ inline bool are_publishable(std::span<const Update> updates, const ClusterConfig
       return true;
     return !continues_message(update) && check_update(update, config) == PublishResult::kAccepted;
   });
+}
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+// `updates` has at least one group. The last group overlaps its predecessor.
+[[FURLONG_AVX512, gnu::flatten]] bool are_groups_publishable(std::span<const Update> updates,
+                                                             const ClusterConfig& config) noexcept {
+  const std::uint64_t max_instruments = config.max_instruments;
+  for (std::size_t index = 0; index < updates.size(); index += kGroupSize) {
+    const auto group = updates.subspan(std::min(index, updates.size() - kGroupSize)).first<kGroupSize>();
+    const HeaderColumns headers = HeaderColumns::load_headers(group);
+    const WordOctet errors =
+        (headers.kinds - 1) >> 1U | headers.feed_steps | (max_instruments - 1 - headers.instrument_ids) >> 63U;
+    if (find_nonzero_lanes(errors) != 0 && !is_each_publishable(group, config)) [[unlikely]]
+      return false;
+  }
+  return true;
+}
+#endif
+
+// True if the sink can take `updates` as they are.
+inline bool are_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  if (updates.size() >= kGroupSize && can_use_line_groups()) return are_groups_publishable(updates, config);
+#endif
+  return is_each_publishable(updates, config);
 }
 
 // A kFeedGap update voids those before it.
