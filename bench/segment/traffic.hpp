@@ -18,7 +18,9 @@ struct TrafficOptions {
   std::uint32_t user_kind_count = 0;
   bool updates_user_kinds = true;    // If there are any, every update is of a random user kind.
   bool repeats_definitions = false;  // Every update repeats its instrument's definition.
-  bool has_long_events = false;      // Half of the updates, at random, end neither their event nor their message.
+  // If nonzero, this many updates end with a definition and a status, in the order of the ids.
+  std::uint32_t refresh_interval = 0;
+  bool has_long_events = false;  // Half of the updates, at random, end neither their event nor their message.
 };
 
 // An endless stream of updates, by default quotes and 10% trades.
@@ -38,7 +40,13 @@ class Traffic {
       if (options.user_kind_count != 0 && options.updates_user_kinds)
         kind = get_user_kind(random() % options.user_kind_count);
       if (options.repeats_definitions) kind = UpdateKind::kDefinition;
-      header = ids_by_rank[ranks(random)] << 8U | static_cast<std::uint32_t>(kind);
+      std::uint32_t instrument_id = ids_by_rank[ranks(random)];
+      const auto index = static_cast<std::uint32_t>(&header - headers_.data());
+      if (const std::uint32_t interval = options.refresh_interval; interval != 0 && index % interval + 2 >= interval) {
+        instrument_id = index / interval % options.instrument_count;
+        kind = index % interval + 2 == interval ? UpdateKind::kDefinition : UpdateKind::kStatus;
+      }
+      header = instrument_id << 8U | static_cast<std::uint32_t>(kind);
       if (options.has_long_events && random() % 2 == 0) header |= kPartialBit;
     }
   }
@@ -59,7 +67,7 @@ class Traffic {
       update = {header >> 8U, static_cast<UpdateKind>(header % kPartialBit),
                 is_partial ? std::uint8_t{0} : kEndOfEventFlag, is_partial, static_cast<std::int64_t>(index_)};
       update.payload_words = {index_, index_ % 1000, 1};
-      if (options_.repeats_definitions) update.symbol = make_symbol(update.instrument_id);
+      if (update.kind == UpdateKind::kDefinition) update.symbol = make_symbol(update.instrument_id);
     }
   }
 

@@ -26,6 +26,7 @@ constexpr std::uint64_t kMinChunkSize = 256;  // The updates are in the cache, a
 const std::map<std::string, TrafficOptions> kWorkloads{
     {"zipf", {}},
     {"events", {.has_long_events = true}},
+    {"refresh", {.refresh_interval = 250}},
     {"one-id", {.instrument_count = 1}},
     {"uniform", {.instrument_count = 1'500'000, .is_uniform = true}},
     {"user-1", {.is_uniform = true, .user_kind_count = 1}},
@@ -36,7 +37,8 @@ const std::map<std::string, TrafficOptions> kWorkloads{
 };
 
 struct Settings {
-  std::vector<std::string> workloads{"zipf", "events", "uniform", "user-1", "user-11", "quotes-11", "definitions"};
+  std::vector<std::string> workloads{"zipf",   "events",  "refresh",   "uniform",
+                                     "user-1", "user-11", "quotes-11", "definitions"};
   std::vector<std::string> stages{"stores", "ring", "table", "writer"};
   std::vector<std::uint64_t> batch_sizes{1, 8, 36, 300};
   int reader_count = 0;

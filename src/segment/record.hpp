@@ -89,7 +89,8 @@ struct HeaderColumns {
         kinds(headers >> 8 * offsetof(Update, kind) & UINT8_MAX),
         feed_steps(headers >> 8 * offsetof(Update, reserved)) {}
 
-  [[nodiscard, FURLONG_AVX512]] static HeaderColumns load_headers(std::span<const Update, kGroupSize> updates) noexcept {
+  [[nodiscard, FURLONG_AVX512]] static HeaderColumns load_headers(
+      std::span<const Update, kGroupSize> updates) noexcept {
     constexpr std::size_t kWordCount = sizeof(Update) / 8;
     WordOctet headers{};
 #pragma GCC unroll 8

@@ -130,6 +130,7 @@ class SegmentWriter : public SegmentView {
 
  private:
   static constexpr std::uint64_t kSymbolPrefetchDistance = 32;
+  static constexpr std::uint64_t kRefreshPrefetchDistance = 8;
   static constexpr std::uint64_t kSlotPrefetchDistance = 64;
   // The table trails the cursor by about this many records, and prefetches as far ahead, so that its cache misses are
   // over before it is written. A store that misses would hold up the stores of the next slots.
@@ -162,7 +163,8 @@ class SegmentWriter : public SegmentView {
     if (count != 0) state_.advance_run(ring_writer_.get_staged_records(position, position + count), partial_count);
   }
   // Appends up to max_count updates, and returns their number. It stops at one that is not a plain update of a known id
-  // or, with TakesDefinitions, a repeated definition or a new listing. Without them, the loop fits the registers.
+  // or, with TakesDefinitions, a repeated definition or a new listing. Without them, the loop fits the registers,
+  // so a run with them also ends once a whole group has had none.
   template <std::size_t Width, bool TakesDefinitions, typename GetUpdate>
   std::uint64_t append_run(std::uint64_t max_count, GetUpdate get_update) noexcept {
     // Local copies stay in registers across the stores.
@@ -170,6 +172,7 @@ class SegmentWriter : public SegmentView {
     auto instrument_count = static_cast<std::uint32_t>(state_.instrument_count);
     std::uint64_t partial_count = 0;
     std::uint64_t prefetch_count = 0;
+    std::uint64_t end_index = kGroupSize;
     // Definitions come in runs, and the lookup of each one's symbol is a cache miss.
     const auto prefetch_definitions = [&](std::uint64_t index) {
       const std::uint64_t end_count = std::min(max_count, index + kSymbolPrefetchDistance);
@@ -183,8 +186,10 @@ class SegmentWriter : public SegmentView {
     const auto get_key = [&](std::uint64_t index, const Update& update) {
       const std::uint32_t instrument_id = update.instrument_id;
       std::uint32_t key = instrument_id + 1;
+      if (TakesDefinitions && index > end_index) return RingWriter::kEndOfRun;
       if (!is_plain(update.kind) || instrument_id >= instrument_count) [[unlikely]] {
         if (!TakesDefinitions || update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
+        end_index = index + kGroupSize;
         prefetch_definitions(index);
         if (!is_repeated_definition(update)) {
           if (instrument_id != instrument_count || !directory_.try_add_listing(update)) return RingWriter::kEndOfRun;
@@ -224,6 +229,9 @@ class SegmentWriter : public SegmentView {
       return false;
     if (moves_symbol(update)) return false;            // A feed can set the flag, and only the directory clears it.
     if (next_checkpoint_position_ == 0) return false;  // The table lacks a definition or a feed gap of this batch.
+    // A refresh cycle goes by id, and its definitions can be too far apart for any other prefetch.
+    table_writer_.get_prefetcher().prefetch_row(update.instrument_id + kRefreshPrefetchDistance,
+                                                UpdateKind::kDefinition);
     const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
     return entry.symbol == update.symbol &&
            (detail::get_valid_fields(entry, table_writer_.get_feed_gap()) & kDefinitionValid) != 0;
