@@ -414,6 +414,9 @@ typedef struct FurlongFeedSnapshot {
 // NULL. Call one of the publish functions or furlong_publisher_poll continuously from then on.
 FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host,
                                          FurlongError* error) FURLONG_NOEXCEPT;
+// The same for one stream of a file with several. `stream` may be NULL if the file has one.
+FurlongPublisher* furlong_publisher_open_stream(const char* config_path, const char* stream, const char* host,
+                                                FurlongError* error) FURLONG_NOEXCEPT;
 // Sends what is already published. `publisher` may be NULL.
 void furlong_publisher_close(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
@@ -467,6 +470,9 @@ typedef struct FurlongFeedSender FurlongFeedSender;
 // `address` may be NULL. Returns NULL on failure, and then fills `error` unless that is NULL.
 FurlongFeedSender* furlong_feed_sender_open(const char* config_path, const char* address,
                                             FurlongError* error) FURLONG_NOEXCEPT;
+// The same for one stream of a file with several. `stream` may be NULL if the file has one.
+FurlongFeedSender* furlong_feed_sender_open_stream(const char* config_path, const char* stream, const char* address,
+                                                   FurlongError* error) FURLONG_NOEXCEPT;
 // `sender` may be NULL.
 void furlong_feed_sender_close(FurlongFeedSender* sender) FURLONG_NOEXCEPT;
 FurlongPublishResult furlong_feed_sender_send(FurlongFeedSender* sender, const FurlongUpdate* updates,

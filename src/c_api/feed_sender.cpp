@@ -13,9 +13,15 @@ using namespace furlong::c_api;
 
 FurlongFeedSender* furlong_feed_sender_open(const char* config_path, const char* address,
                                             FurlongError* error) noexcept {
+  return furlong_feed_sender_open_stream(config_path, nullptr, address, error);
+}
+
+FurlongFeedSender* furlong_feed_sender_open_stream(const char* config_path, const char* stream, const char* address,
+                                                   FurlongError* error) noexcept {
   return create_handle<FurlongFeedSender>(error, [&] {
-    return FeedSender(
-        {.config_path = get_required_text(config_path, "config_path"), .address = get_optional_text(address)});
+    return FeedSender({.config_path = get_required_text(config_path, "config_path"),
+                       .address = get_optional_text(address),
+                       .stream = get_optional_text(stream)});
   });
 }
 

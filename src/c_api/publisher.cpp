@@ -15,8 +15,15 @@ using namespace furlong;
 using namespace furlong::c_api;
 
 FurlongPublisher* furlong_publisher_open(const char* config_path, const char* host, FurlongError* error) noexcept {
+  return furlong_publisher_open_stream(config_path, nullptr, host, error);
+}
+
+FurlongPublisher* furlong_publisher_open_stream(const char* config_path, const char* stream, const char* host,
+                                                FurlongError* error) noexcept {
   return create_handle<FurlongPublisher>(error, [&] {
-    return Publisher({.config_path = get_required_text(config_path, "config_path"), .host = get_optional_text(host)});
+    return Publisher({.config_path = get_required_text(config_path, "config_path"),
+                      .host = get_optional_text(host),
+                      .stream = get_optional_text(stream)});
   });
 }
 

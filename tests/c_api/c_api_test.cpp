@@ -525,6 +525,10 @@ TEST_F(StreamTest, PublisherOpenReportsErrors) {
   FurlongError error{};
   EXPECT_EQ(furlong_publisher_open(config_path_.c_str(), "unknown_host", &error), nullptr);
   EXPECT_THAT(error.message, HasSubstr("unknown_host"));
+  EXPECT_EQ(furlong_publisher_open_stream(config_path_.c_str(), "other", "a", &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr(R"(no stream "other")"));
+  EXPECT_EQ(furlong_feed_sender_open_stream(config_path_.c_str(), "third", nullptr, &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr(R"(no stream "third")"));
   EXPECT_EQ(furlong_publisher_open(nullptr, nullptr, &error), nullptr);
   EXPECT_STREQ(error.message, "config_path is NULL");
   EXPECT_EQ(furlong_publisher_open((directory_ + '/' + std::string(2000, 'x')).c_str(), nullptr, &error), nullptr);

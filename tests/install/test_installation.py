@@ -261,7 +261,7 @@ def test_debian_package_creates_the_user_and_declares_its_dependencies(debian_ro
     assert re.search("^Depends:.*libspdlog", (debian_root / "var/lib/dpkg/status").read_text(), re.MULTILINE)
 
 
-@pytest.mark.parametrize("role", ["publisher", "receiver", "recorder", "recovery"])
+@pytest.mark.parametrize("role", ["publisher", "receiver", "recorder", "recovery", "stream-recorder"])
 def test_debian_package_units_are_valid(debian_root, role):
     if shutil.which("systemd-analyze") is None:
         pytest.skip("systemd-analyze is not installed")

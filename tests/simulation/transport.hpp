@@ -23,6 +23,9 @@ class SimulatedTransport final : public Transport {
     get_queue(channel).push_back(packet);
     wait_end_ns_ = std::nullopt;
   }
+  [[nodiscard]] bool has_datagrams(Channel channel) const {
+    return !queues_[static_cast<std::size_t>(channel)].empty();
+  }
   // Whether the thread is blocked in wait_for_datagram.
   [[nodiscard]] bool is_waiting() const { return wait_end_ns_ && clock_.read_time_ns() < *wait_end_ns_; }
 

@@ -66,8 +66,8 @@ std::uint32_t parse_address(const std::string& text) {
 
 }  // namespace
 
-std::unique_ptr<FeedSink> make_publisher_sink(const std::string& config_path, const std::string& host) {
-  return std::make_unique<PublisherSink>(PublisherOptions{config_path, host});
+std::unique_ptr<FeedSink> make_publisher_sink(const PublisherOptions& options) {
+  return std::make_unique<PublisherSink>(options);
 }
 
 std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int64_t max_age_ns) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "furlong/feed_message.hpp"
+#include "furlong/publisher.hpp"
 
 namespace furlong::scenario {
 
@@ -30,8 +31,8 @@ class FeedSink {
   [[nodiscard]] virtual std::int64_t get_heartbeat_interval_ns() const = 0;
 };
 
-// Makes this process the publisher of `host`.
-[[nodiscard]] std::unique_ptr<FeedSink> make_publisher_sink(const std::string& config_path, const std::string& host);
+// Makes this process the publisher of options.host.
+[[nodiscard]] std::unique_ptr<FeedSink> make_publisher_sink(const PublisherOptions& options);
 
 struct UdpSinkOptions {
   std::string stream;

@@ -57,7 +57,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   CLI::Option* const config = app.add_option("--config", options.config_path, "Publishes in this process");
   app.add_option("--host", options.host, "The publisher's host");
   app.add_flag("--unpaced", options.is_unpaced, "Publishes as fast as possible")->needs(config);
-  CLI::Option* const stream = app.add_option("--stream", options.udp.stream, "The stream's name, for --udp");
+  CLI::Option* const stream = app.add_option("--stream", options.udp.stream, "The stream's name");
   app.add_option("--udp", options.udp.destinations, "Sends the live feed to ADDRESS:PORT")
       ->excludes(config)
       ->needs(stream);
@@ -114,7 +114,9 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
                                       .session_start_ns = session_start_ns},
                                      kReservedRecordSize);
   const std::unique_ptr<FeedSink> sink =
-      is_udp ? make_udp_sink(options.udp, options.max_age_ns) : make_publisher_sink(options.config_path, options.host);
+      is_udp ? make_udp_sink(options.udp, options.max_age_ns)
+             : make_publisher_sink(
+                   {.config_path = options.config_path, .host = options.host, .stream = options.udp.stream});
   pin_to_cpu(options.cpu);  // After the publisher has started its sender thread, which would inherit the CPU.
   const bool is_long_run = options.trace.duration_ns > 120 * kSecondNs;  // The finer log grows by up to 1.2 MB/s.
   options.feeder.send_time_resolution_ns = options.max_age_ns / (is_long_run ? 10 : 50);

@@ -18,9 +18,10 @@ from .run import run_scenario
 from .sandbox import call_in_sandbox
 from .scenario import SOURCE_DIRECTORY, Limit, Scenario, find_scenario_path, list_scenario_names, load_scenario
 from .schedule import check_faults
+from .streams import count_spinning_threads, run_streams
 from .summary import format_summary, format_value, write_percentile_files
 from .system import ScenarioError
-from .topology import count_required_cores, plan_topology, scale_down
+from .topology import UNPINNED_CORE_COUNT, count_required_cores, plan_topology, scale_down
 
 MIN_SUSTAINED_RATE_RATIO = 0.99
 
@@ -99,6 +100,11 @@ def search_max_rate(scenario: Scenario, options: RunOptions) -> Report:
     }
 
 
+def add_violations(report: Report, other: Report, run_name: str) -> None:
+    report["violation_count"] += other["violation_count"]
+    report["violations"] += [item | {"message": f"{run_name}: {item['message']}"} for item in other["violations"]]
+
+
 def add_unpaced_ratio(report: Report, scenario: Scenario, options: RunOptions) -> None:
     unpaced = scenario.copy(deep=True)
     unpaced.workload.unpaced = True
@@ -106,8 +112,18 @@ def add_unpaced_ratio(report: Report, scenario: Scenario, options: RunOptions) -
     result = call_in_sandbox(run_scenario, unpaced, options)
     report["publisher_unpaced_rate_ratio"] = result["publisher_unpaced_rate_ratio"]
     report["unpaced_rate"] = result["published_rate"]
-    report["violation_count"] += result["violation_count"]
-    report["violations"] += [item | {"message": f"unpaced run: {item['message']}"} for item in result["violations"]]
+    add_violations(report, result, "unpaced run")
+
+
+def measure_streams(scenario: Scenario, options: RunOptions) -> Report:
+    report: Report = call_in_sandbox(run_streams, scenario, options)
+    if not (scenario.streams and scenario.streams.compare_with_one) or options.is_scaled_down:
+        return report
+    result = call_in_sandbox(run_scenario, scenario, dataclasses.replace(options, artifact_directory=None))
+    report |= {f"one_stream_{key}": result[key] for key in ("remote_p50_ns", "remote_p999_ns")}
+    report["stream_p999_ratio"] = report["remote_p999_ns"] / result["remote_p999_ns"]
+    add_violations(report, result, "run with one stream")
+    return report
 
 
 def evaluate_limits(report: Report, limits: dict[str, Limit]) -> list[Report]:
@@ -128,6 +144,8 @@ def measure_scenario(arguments: argparse.Namespace) -> Report:
     available_core_count = len(os.sched_getaffinity(0))
     core_count = min(arguments.cores or available_core_count, available_core_count)
     scaling = None
+    if scenario.streams:
+        scenario.cores = max(scenario.cores or 0, count_spinning_threads(scenario) + UNPINNED_CORE_COUNT)
     if count_required_cores(scenario) > core_count:
         scenario, scaling = scale_down(scenario, core_count)
     build_directory = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")).resolve()
@@ -141,9 +159,12 @@ def measure_scenario(arguments: argparse.Namespace) -> Report:
     )
     name = Path(arguments.scenario).stem
     print(f"{name}: {scenario.description}" + (f"\n{scaling}" if scaling else ""), flush=True)
-    report = (
-        search_max_rate(scenario, options) if scenario.rate_search else call_in_sandbox(run_scenario, scenario, options)
-    )
+    if scenario.streams:
+        report = measure_streams(scenario, options)
+    elif scenario.rate_search:
+        report = search_max_rate(scenario, options)
+    else:
+        report = call_in_sandbox(run_scenario, scenario, options)
     if scenario.publisher_comparison and scenario.publisher_comparison.repeat_unpaced and scaling is None:
         add_unpaced_ratio(report, scenario, options)
     for result in evaluate_limits(report, scenario.requirements):

@@ -52,6 +52,8 @@ def make_recording_options(host: Host, incarnation: Incarnation) -> list[str]:
 
 
 class Cluster:
+    stream = STREAM
+
     def __init__(self, scenario: Scenario, topology: Topology, trace: Trace, options: RunOptions, directory: Path):
         self.scenario = scenario
         self.topology = topology
@@ -68,31 +70,11 @@ class Cluster:
         # By publisher and feed port: the times of two consecutive samples between which the kernel dropped feed.
         self.feed_overflows: dict[tuple[str, int], list[tuple[int, int]]] = defaultdict(list)
         self.base_port = get_base_port(scenario.cluster)
-        self.placements = defaultdict(Placement, place_processes(topology) if options.is_pinned else {})
         self.is_udp_feed = scenario.workload.input != "api"
         self.is_multicast_feed = scenario.workload.input == "multicast"
         addresses = FEED_GROUPS if self.is_multicast_feed else ("0.0.0.0", "0.0.0.0")
         self.lines = [f"{address}:{self.base_port + offset}" for address, offset in zip(addresses, FEED_PORT_OFFSETS)]
-
-        generator = random.Random(f"{scenario.seed} clocks")
-        self.hosts = {
-            name: create_host(
-                name,
-                index,
-                name == FEED_HOST or bool(topology.hosts[name].roles),
-                generator.randrange(MAX_CLOCK_OFFSET_NS),
-                directory / "hosts" / name,
-                get_mtu(scenario.cluster),
-            )
-            for index, name in enumerate([*topology.hosts, *([FEED_HOST] if self.is_udp_feed else [])])
-        }
-        connect_hosts(list(self.hosts.values()))
-        for name, group in topology.hosts.items():
-            limit_link(self.hosts[name], group.send_bytes_per_second, group.receive_bytes_per_second)
-        self.config_path = directory / "cluster.toml"
-        config = add_key_file(self.make_config(), directory)
-        self.feeder_key_options = make_feeder_key_options(config)
-        self.config_path.write_text(tomli_w.dumps(config))
+        self.set_up_hosts()
         self.processes = {
             name: Process(name, directory, partial(self.make_command, plan), self.record_crash, self.placements[name])
             for name, plan in topology.processes.items()
@@ -106,6 +88,33 @@ class Cluster:
             for name in topology.list_hosts("publisher")
             if any(self.samples_delivery_times(plan) for plan in topology.list_processes("reader"))
         ]
+
+    def set_up_hosts(self) -> None:
+        """Set placements, hosts and config_path."""
+        self.placements = defaultdict(Placement, place_processes(self.topology) if self.options.is_pinned else {})
+        self.hosts = self.create_hosts()
+        self.config_path = self.directory / "cluster.toml"
+        config = add_key_file(self.make_config(), self.directory)
+        self.feeder_key_options = make_feeder_key_options(config)
+        self.config_path.write_text(tomli_w.dumps(config))
+
+    def create_hosts(self) -> dict[str, Host]:
+        generator = random.Random(f"{self.scenario.seed} clocks")
+        hosts = {
+            name: create_host(
+                name,
+                index,
+                name == FEED_HOST or bool(self.topology.hosts[name].roles),
+                generator.randrange(MAX_CLOCK_OFFSET_NS),
+                self.directory / "hosts" / name,
+                get_mtu(self.scenario.cluster),
+            )
+            for index, name in enumerate([*self.topology.hosts, *([FEED_HOST] if self.is_udp_feed else [])])
+        }
+        connect_hosts(list(hosts.values()))
+        for name, group in self.topology.hosts.items():
+            limit_link(hosts[name], group.send_bytes_per_second, group.receive_bytes_per_second)
+        return hosts
 
     def samples_delivery_times(self, plan: ProcessPlan) -> bool:
         """The samples cost each reader 2 MB and some CPU time, which hundreds of sleeping readers cannot spare."""
@@ -163,9 +172,9 @@ class Cluster:
         if not plan.spinning_thread_count:
             command.append(f"--idle-sleep-ns={get_max_age_ns(self.scenario) // 50}")
         if not self.is_udp_feed:
-            command += [f"--config={self.config_path}", f"--host={plan.host_name}"]
+            command += [f"--config={self.config_path}", f"--host={plan.host_name}", f"--stream={self.stream}"]
             return command + ["--unpaced"] * self.scenario.workload.unpaced
-        command += [f"--stream={STREAM}", *(f"--cpu={cpu}" for cpu in self.placements[plan.name].own_cpus)]
+        command += [f"--stream={self.stream}", *(f"--cpu={cpu}" for cpu in self.placements[plan.name].own_cpus)]
         command += [
             f"--source-address={self.hosts[FEED_HOST].address}",
             f"--mtu={get_mtu(self.scenario.cluster)}",
@@ -183,7 +192,7 @@ class Cluster:
 
     def make_reader_command(self, plan: ProcessPlan, incarnation: Incarnation) -> list[str]:
         assert plan.reader is not None
-        command = [self.get_program("furlong_scenario_reader"), f"--stream={STREAM}"]
+        command = [self.get_program("furlong_scenario_reader"), f"--stream={self.stream}"]
         command += [f"--directory={self.hosts[plan.host_name].directory}", f"--name={incarnation.name}"]
         command.append(f"--schedule={self.trace.schedule_path}")
         seed, symbols_path = f"{self.scenario.seed} {plan.name}", incarnation.record_path.with_suffix(".symbols")
@@ -212,7 +221,7 @@ class Cluster:
         )
 
     def read_statistics(self, host_name: str) -> list[dict[str, Any]]:
-        command = [self.get_program("furlong"), "top", "--json", f"--stream={STREAM}"]
+        command = [self.get_program("furlong"), "top", "--json", f"--stream={self.stream}"]
         try:
             return list(json.loads(run_command([*command, f"--directory={self.hosts[host_name].directory}"])))
         except ScenarioError:

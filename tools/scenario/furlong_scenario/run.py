@@ -3,7 +3,8 @@
 import asyncio
 import os
 import shutil
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
 from .checker import run_checker
@@ -155,13 +156,22 @@ def copy_artifacts(directory: Path, artifact_directory: Path) -> None:
     )
 
 
-def run_scenario(scenario: Scenario, options: RunOptions) -> Report:
+@contextmanager
+def open_run_directory(options: RunOptions) -> Iterator[Path]:
     # Each run mounts its own tmpfs here, in its own mount namespace.
     directory = options.binary_directory.parent / "scenario-mount"
     mount_tmpfs(directory)
     raise_descriptor_limit()
-    cpus = os.sched_getaffinity(0)
     try:
+        yield directory
+    finally:
+        if options.artifact_directory is not None:
+            copy_artifacts(directory, options.artifact_directory)
+
+
+def run_scenario(scenario: Scenario, options: RunOptions) -> Report:
+    cpus = os.sched_getaffinity(0)
+    with open_run_directory(options) as directory:
         topology = plan_topology(scenario)
         trace = prepare_trace(scenario, options.binary_directory, directory)
         duration_ns = scenario.workload.duration_ns if scenario.workload.fit_feed else trace.duration_ns
@@ -172,6 +182,3 @@ def run_scenario(scenario: Scenario, options: RunOptions) -> Report:
         injector, measurements = asyncio.run(run_workload(cluster, faults))
         os.sched_setaffinity(0, cpus)
         return run_checker(cluster, injector.events) | measurements | {"network_set_up_ns": network_set_up_ns}
-    finally:
-        if options.artifact_directory is not None:
-            copy_artifacts(directory, options.artifact_directory)

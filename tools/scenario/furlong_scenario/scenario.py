@@ -225,6 +225,21 @@ class RateSearch(Model):
     steps: int = Field(6, ge=1, le=20)
 
 
+class Streams(Model):
+    """Divides the workload among several streams, each with the scenario's publishers and readers."""
+
+    count: int = Field(ge=1, le=255)
+    idle_count: int = Field(0, ge=0)  # The last ones have only heartbeats.
+    spinning_count: int = Field(255, ge=0)  # The publishers and readers of the others sleep.
+    compare_with_one: StrictBool = False
+
+    @root_validator(skip_on_failure=True)
+    def check_idle_count(cls, fields: Table) -> Table:
+        if fields["idle_count"] >= fields["count"]:
+            raise ValueError(f"idle_count = {fields['idle_count']}: expected less than count = {fields['count']}")
+        return fields
+
+
 class Limit(Model):
     min: float | None = None
     max: float | None = None
@@ -240,6 +255,7 @@ class Scenario(Model):
     faults: list[FaultSeries] = []
     publisher_comparison: PublisherComparison | None = None
     rate_search: RateSearch | None = None
+    streams: Streams | None = None
     requirements: dict[str, Limit] = {}
     targets: dict[str, Limit] = {}
 

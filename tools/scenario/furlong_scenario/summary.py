@@ -10,9 +10,10 @@ from typing import Any
 from .report import Report
 
 SUMMARY_KEYS = """
-    host_count reader_count published_count published_rate burst_rate max_rate fault_count gap_count snapshot_count
+    stream_count host_count reader_count published_count published_rate burst_rate max_rate fault_count gap_count snapshot_count
     local_p50_ns local_p999_ns local_worst_p999_ns local_burst_p999_ns
     remote_p50_ns remote_p999_ns remote_worst_p999_ns remote_burst_p999_ns noise_floor_p999_ns
+    one_stream_remote_p50_ns one_stream_remote_p999_ns stream_p999_ratio receiver_datagram_rate
     local_arrival_p50_ns local_arrival_p999_ns local_arrival_worst_p999_ns
     remote_arrival_p50_ns remote_arrival_p999_ns remote_arrival_worst_p999_ns
     remote_added_age_p50_ns min_live_fraction max_stale_count undelivered_update_count

@@ -1,0 +1,161 @@
+#include "protocol/streams/stream_scheduler.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <thread>
+
+#include "core/stream_name.hpp"
+#include "wire/envelope.hpp"
+
+namespace furlong {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::size_t kDatagramSize = 1000;
+
+// One datagram for each of `streams`, whose `counter` is first_counter and so on.
+std::vector<std::byte> make_batch(const std::vector<std::string>& streams, std::uint32_t first_counter = 0,
+                                  std::uint16_t partition = 0) {
+  std::vector<std::byte> bytes(streams.size() * kDatagramSize);
+  for (std::uint32_t index = 0; index < streams.size(); ++index) {
+    write_unaligned(
+        bytes, index * kDatagramSize,
+        WireHeader{
+            .stream_id = get_stream_id(streams[index]), .counter = first_counter + index, .partition = partition});
+  }
+  return bytes;
+}
+
+// A shared socket, its poller and the clock.
+class FakeSockets final : public Transport, public SocketPoller, public TimeSource {
+ public:
+  std::size_t send(const Endpoint&, const DatagramBatch& batch) noexcept override { return batch.bytes.size(); }
+  ReceiveResult receive(Channel /*channel*/) noexcept override {
+    ++receive_count;
+    if (queue.empty()) return {};
+    bytes_ = std::move(queue.front());
+    queue.pop_front();
+    batch_ = {{bytes_, kDatagramSize}, {1, 2}};
+    return {{&batch_, 1}, queue.empty()};
+  }
+  [[nodiscard]] bool has_spare_receive_buffer(Channel /*channel*/) const noexcept override { return true; }
+  void join_groups() noexcept override {}
+  void leave_groups() noexcept override {}
+  void wait_for_datagram(std::int64_t /*timeout_ns*/) noexcept override {}
+  bool find_readable_sockets() noexcept override { return !queue.empty(); }
+  void wait_for_sockets(std::int64_t timeout_ns) noexcept override {
+    last_timeout_ns = timeout_ns;
+    if (on_wait) on_wait();
+  }
+  void interrupt_wait() noexcept override { ++interrupt_count; }
+  [[nodiscard]] std::int64_t read_time_ns() const noexcept override { return now_ns; }
+
+  std::deque<std::vector<std::byte>> queue;
+  std::function<void()> on_wait;
+  std::int64_t now_ns = 0;
+  std::int64_t last_timeout_ns = 0;
+  int receive_count = 0;
+  int interrupt_count = 0;
+
+ private:
+  std::vector<std::byte> bytes_;
+  ReceivedBatch batch_;
+};
+
+// Its pass makes one receive call on each channel.
+struct TestStream {
+  TestStream(const std::string& name, StreamScheduler& scheduler, Transport& groups)
+      : transport({.stream = name, .socket_buffer_bytes = 1 << 18}, scheduler, groups) {
+    scheduler.add_task(task);
+  }
+
+  bool run_pass() {
+    ++pass_count;
+    EXPECT_TRUE(transport.receive(Channel::kLive).batches.empty());
+    const ReceiveResult result = transport.receive(Channel::kControl);
+    for (const ReceivedBatch& received : result.batches) {
+      EXPECT_EQ(received.source, (Endpoint{1, 2}));
+      visit_datagrams(received.batch, [&](std::span<const std::byte> datagram) {
+        counters.push_back(read_unaligned<WireHeader>(datagram).counter);
+      });
+    }
+    if (result.batches.empty()) transport.wait_for_datagram(kMillisecondNs);
+    return !result.batches.empty();
+  }
+
+  StreamTransport transport;
+  StreamTask task{transport, [this] { return run_pass(); }};
+  std::vector<std::uint32_t> counters;
+  int pass_count = 0;
+};
+
+class StreamSchedulerTest : public testing::Test {
+ protected:
+  FakeSockets sockets_;
+  PortMultiplexer multiplexer_{sockets_, false};
+  StreamScheduler scheduler_{multiplexer_, sockets_, sockets_};
+  TestStream first_{"first", scheduler_, sockets_};
+  TestStream second_{"second", scheduler_, sockets_};
+};
+
+TEST_F(StreamSchedulerTest, SplitsCoalescedDatagramsByStreamAndPartition) {
+  sockets_.queue = {make_batch({"first", "first", "second", "unknown", "first", "second"}), make_batch({"first"}, 9, 1),
+                    std::vector<std::byte>(3)};
+  EXPECT_TRUE(scheduler_.run_round());
+  EXPECT_THAT(first_.counters, ElementsAre(0, 1, 4));
+  EXPECT_THAT(second_.counters, ElementsAre(2, 5));
+  EXPECT_EQ(multiplexer_.get_unrouted_count(), 3);
+}
+
+TEST_F(StreamSchedulerTest, GivesIdleStreamNoPassAndNoReceiveCallUntilItsTimer) {
+  for (int count = 0; count < 100; ++count) EXPECT_FALSE(scheduler_.run_round());
+  EXPECT_EQ(first_.pass_count, 1);
+  sockets_.now_ns = 400 * kMicrosecondNs;
+  scheduler_.wait_for_work(kSecondNs);
+  EXPECT_EQ(sockets_.last_timeout_ns, 600 * kMicrosecondNs);
+  sockets_.now_ns = kMillisecondNs;
+  scheduler_.run_round();
+  EXPECT_EQ(first_.pass_count, 2);
+  EXPECT_EQ(sockets_.receive_count, 0);
+}
+
+TEST_F(StreamSchedulerTest, OverloadedStreamLosesOnlyItsOwnDatagramsAndDelaysOthersByOnePass) {
+  for (std::uint32_t round = 0; round < 20; ++round) {
+    sockets_.queue.assign(10, make_batch(std::vector<std::string>(60, "first")));
+    sockets_.queue.push_back(make_batch({"second"}, round));
+    scheduler_.run_round();
+    EXPECT_EQ(second_.counters.size(), round + 1);
+    EXPECT_THAT(std::exchange(first_.counters, {}).size(), testing::AnyOf(60, 120));
+  }
+  EXPECT_FALSE(first_.transport.has_spare_receive_buffer(Channel::kControl));
+  EXPECT_TRUE(second_.transport.has_spare_receive_buffer(Channel::kControl));
+  int round_count = 0;
+  while (scheduler_.run_round()) ++round_count;
+  EXPECT_LE(round_count, 3) << "the backlog is bounded by socket_buffer_bytes";
+}
+
+TEST_F(StreamSchedulerTest, IsNotDrainedWhileSharedSocketHasBacklog) {
+  sockets_.queue.assign(20, make_batch({"first"}));
+  multiplexer_.route_datagrams();
+  EXPECT_FALSE(second_.transport.receive(Channel::kControl).is_drained);
+  multiplexer_.route_datagrams();
+  EXPECT_TRUE(second_.transport.receive(Channel::kControl).is_drained);
+}
+
+TEST_F(StreamSchedulerTest, InterruptsWaitWhenAnotherThreadRoutesDatagram) {
+  scheduler_.run_round();
+  sockets_.on_wait = [&] {
+    sockets_.queue = {make_batch({"first", "second"})};
+    std::jthread([&] { multiplexer_.route_datagrams(); }).join();
+  };
+  scheduler_.wait_for_work(kSecondNs);
+  EXPECT_EQ(sockets_.interrupt_count, 1);
+  sockets_.on_wait = [] { FAIL() << "it blocked although an inbox has a datagram"; };
+  scheduler_.wait_for_work(kSecondNs);
+}
+
+}  // namespace
+}  // namespace furlong
