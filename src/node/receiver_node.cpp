@@ -90,7 +90,8 @@ class ReceiverNode final : public Node {
 
  private:
   void wait_for_datagram() const noexcept {
-    host_.get_transport().get_transport().wait_for_datagram(get_idle_timeout_ns(receiver_, host_.get_context().config));
+    host_.get_transport().get_transport().wait_for_datagram(
+        get_idle_timeout_ns(receiver_, host_.get_context().config, get_time_ns()));
   }
   [[nodiscard]] std::vector<const UdpSocket*> list_sending_sockets() const {
     if (!relay_thread_) return {&host_.get_writer_socket()};

@@ -6,6 +6,7 @@
 
 #include "node/relay_thread.hpp"
 #include "os/logger.hpp"
+#include "os/page_population.hpp"
 #include "segment/segment_file.hpp"
 
 namespace furlong {
@@ -23,6 +24,7 @@ auto get_socket_settings(const ClusterConfig& config, const HostConfig& host) {
 
 StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Role role)
     : shared_config_(file.shared.cluster), host_(find_host(shared_config_, host_name)), role_(role) {
+  is_page_population_disabled = true;
   const HostThreads& threads = file.threads.at(&find_host(shared_config_, host_name) - shared_config_.hosts.data());
   if (role == Role::kRecovery) {
     start_threads(recovery_group_, Port::kRecovery, threads.recovery_cpus, {"furlong-server", "recovery_cpu"});

@@ -55,6 +55,10 @@ touch_pages(volatile unsigned char* bytes, std::size_t size) noexcept {
   }
 }
 
+// A process with many streams sets this, since most of them never use their arrays: each UninitializedArray then gets
+// small pages as it is written.
+inline std::atomic<bool> is_page_population_disabled{false};
+
 // An array whose elements are indeterminate until they are assigned. It is usable at once: threads allocate the pages
 // of a large one in the background, so that later accesses cause no page fault.
 template <typename Value>
@@ -65,7 +69,9 @@ class UninitializedArray {
   explicit UninitializedArray(std::size_t size, bool should_populate = true)
       : values_(HugePageAllocator<Value>::allocate(size), Deleter{size}) {
     const std::size_t size_bytes = size * sizeof(Value);
-    if (size_bytes < kHugePageSize || !should_populate) return;
+    if (size_bytes < kHugePageSize) return;
+    if (is_page_population_disabled) madvise(values_.get(), size_bytes, MADV_NOHUGEPAGE);
+    if (is_page_population_disabled || !should_populate) return;
     const BlockedSignals blocked_signals;
     thread_ = std::jthread([bytes = reinterpret_cast<unsigned char*>(values_.get()), size_bytes] {
       visit_huge_pages(size_bytes + kHugePageSize - 1, [&](std::size_t offset) {

@@ -57,6 +57,7 @@ enum class FaultKind : std::uint8_t {
   kUserKinds,              // The feed has two user-defined kinds of update.
   kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment.
   kLongEvents,             // An event has many updates: those of a long message, or of messages in up to two items.
+  kSharedPorts,  // Receivers and servers share their ports and threads with an overloaded stream. No seed draws it.
 };
 
 // clang-format off
@@ -68,9 +69,9 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "probe_faults", "gap_updates", "variable_messages", "rewinds", "handler_snapshots", "partial_snapshots",
     "untimed_heartbeats", "reported_losses", "different_ids", "different_times", "paused_standby", "constant_faults",
     "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps",
-    "long_events"});
+    "long_events", "shared_ports"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kLongEvents) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kSharedPorts) + 1);
 
 class FaultKinds {
  public:

@@ -4,6 +4,8 @@
 
 #include <stdexcept>
 
+#include "protocol/streams/receiver_task.hpp"
+
 #include "protocol/peer_server.hpp"
 
 namespace furlong::simulation {
@@ -15,13 +17,12 @@ constexpr int kMaxSendingPassCount = 4;
 
 std::span<std::byte> get_bytes(SegmentMemory& memory) { return std::as_writable_bytes(std::span(memory)); }
 
-// Returns whether the loop became idle.
-template <typename Loop>
-bool run_passes(Loop& loop, int max_pass_count) {
-  for (int count = 0; count < max_pass_count; ++count) {
-    if (!loop.poll()) return true;
-  }
-  return false;
+// Calls wait() if the loop becomes idle.
+template <typename Poll, typename Wait>
+void run_loop(const Thread& thread, int max_pass_count, Poll poll, Wait wait) {
+  const auto run_pass = [&] { return poll() || (wait(), false); };
+  if (thread.shared_ports) return thread.shared_ports->run_rounds(max_pass_count, run_pass);
+  for (int count = 0; count < max_pass_count && run_pass();) ++count;
 }
 
 }  // namespace
@@ -60,7 +61,9 @@ Epoch Host::get_active_epoch() const {
 
 void Host::deliver(const Packet& packet) {
   const auto deliver_to = [&](const Thread& thread, Port port, Channel channel) {
-    if (thread.transport && packet.port == port) thread.transport->deliver(channel, packet);
+    if (!thread.transport || packet.port != port) return;
+    thread.transport->deliver(channel,
+                              thread.shared_ports ? thread.shared_ports->add_other_datagrams(channel, packet) : packet);
   };
   deliver_to(writer_thread, Port::kLive, Channel::kLive);
   if (packet.is_multicast) deliver_to(writer_thread, Port::kRepair, Channel::kRepair);
@@ -72,7 +75,9 @@ void Host::deliver(const Packet& packet) {
 
 HostContext Host::start_thread(Thread& thread, Port control_port) {
   thread.transport = std::make_unique<SimulatedTransport>(network_, *this, index_, control_port);
-  return {config_, index_, *thread.transport, *counters_, random_.draw_word()};
+  if (shares_ports && (control_port == Port::kRecovery || !config_.hosts[index_].is_publisher))
+    thread.shared_ports = std::make_unique<SharedPorts>(config_, *thread.transport, *this, control_port);
+  return {config_, index_, thread.get_transport(), *counters_, random_.draw_word()};
 }
 
 void Host::publish(const FeedBatch& batch) {
@@ -164,18 +169,28 @@ void Host::step(std::int64_t true_ns) {
   }
   if (true_ns >= writer_thread.paused_until_ns) {
     if (publisher_) step_publisher(now_ns);
-    if (receiver_) run_passes(*receiver_loop_, kMaxWriterPassCount);
+    if (receiver_)
+      run_loop(
+          writer_thread, kMaxWriterPassCount, [&] { return receiver_loop_->poll(); },
+          [&] {
+            if (shares_ports)
+              writer_thread.get_transport().wait_for_datagram(get_idle_timeout_ns(*receiver_, config_, now_ns));
+          });
     if (receiver_) check_invariants();
   }
   if (forwarder_ && true_ns >= sender_thread.paused_until_ns)
-    poll_forwarder(make_loop_context(sender_thread), *forwarder_);
-  if (sender_ && true_ns >= sender_thread.paused_until_ns) run_passes(*sender_loop_, kMaxSendingPassCount);
+    run_loop(
+        sender_thread, 1, [&] { return poll_forwarder(make_loop_context(sender_thread), *forwarder_); }, [] {});
+  if (sender_ && true_ns >= sender_thread.paused_until_ns)
+    run_loop(
+        sender_thread, kMaxSendingPassCount, [&] { return sender_loop_->poll(); }, [] {});
   if (mirror_sender_ && has_mirror_thread() && true_ns >= mirror_paused_until_ns) {
     for (int count = 0; count < kMaxSendingPassCount && mirror_sender_->poll(now_ns);) ++count;
   }
-  if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting() &&
-      run_passes(*server_loop_, kMaxSendingPassCount)) {
-    server_loop_->wait_for_work();
+  if (server_ && true_ns >= server_thread.paused_until_ns && !server_thread.transport->is_waiting()) {
+    run_loop(
+        server_thread, kMaxSendingPassCount, [&] { return server_loop_->poll(); },
+        [&] { server_loop_->wait_for_work(); });
   }
 }
 

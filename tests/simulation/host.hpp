@@ -9,7 +9,7 @@
 #include "protocol/recovery/recovery_loop.hpp"
 #include "protocol/relay/forwarder.hpp"
 #include "simulation/feed_model.hpp"
-#include "simulation/transport.hpp"
+#include "simulation/shared_ports.hpp"
 
 namespace furlong::simulation {
 
@@ -22,6 +22,9 @@ using SegmentMemory = std::vector<Page>;
 struct Thread {
   std::int64_t paused_until_ns = 0;
   std::unique_ptr<SimulatedTransport> transport;  // Null while its process is down.
+  std::unique_ptr<SharedPorts> shared_ports;      // On `transport`, if the thread serves another stream too.
+
+  [[nodiscard]] Transport& get_transport() const { return shared_ports ? shared_ports->get_transport() : *transport; }
 };
 
 // One machine: a clock, a segment and the real state machines and loops of its daemons.
@@ -91,6 +94,7 @@ class Host final : public TimeSource {
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
   bool is_feed_shared = false;
   bool is_replay = false;
+  bool shares_ports = false;        // Its receiver and its server do.
   bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
   // A planted bug.
   bool requests_handovers = false;
@@ -102,7 +106,7 @@ class Host final : public TimeSource {
   [[nodiscard]] bool has_mirror_thread() const { return config_.hosts[index_].mirror_cpu >= 0; }
   [[nodiscard]] HostContext start_thread(Thread& thread, Port control_port);
   [[nodiscard]] LoopContext make_loop_context(const Thread& thread) const {
-    return {config_, *thread.transport, *this, *counters_};
+    return {config_, thread.get_transport(), *this, *counters_};
   }
   void start_writer(std::int64_t now_ns);
   void step_publisher(std::int64_t now_ns);

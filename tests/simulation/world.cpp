@@ -33,6 +33,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
     Host& host = *hosts.emplace_back(std::make_unique<Host>(config, index, network, random, first_sequence));
     host.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
     host.is_feed_shared = kinds.contains(kUdpFeed);
+    host.shares_ports = kinds.contains(kSharedPorts);
     host.is_replay = kinds.contains(kReplay);
     for (std::uint32_t count = 0; count < kReadersPerHost; ++count) {
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));

@@ -55,11 +55,12 @@ def divide_scenario(scenario: Scenario) -> list[Scenario]:
     for index, part in enumerate(parts):
         part.seed += index
         workload = part.workload
-        workload.instruments = max(workload.instruments // busy_count, 1)
+        workload.instruments = max(workload.instruments // (busy_count if index < busy_count else streams.count), 1)
         workload.rate /= busy_count
         workload.burst_rate /= busy_count
         if index >= busy_count:
             workload.rate, workload.burst_rate = IDLE_RATE, 0
+            workload.trace_duration_ns = workload.duration_ns  # Each repetition restates every instrument.
         for group in part.hosts if index >= streams.spinning_count else ():
             if "publisher" in group.roles:
                 group.idle = "sleep"
@@ -172,8 +173,9 @@ async def run_workload(clusters: Sequence[StreamCluster], faults: Sequence[Fault
     datagram_count = max((count_received_datagrams(clusters) - first_counts).values(), default=0)
     await stop_processes(first, [reader for cluster in clusters for reader in cluster.readers])
     await stop_processes(first, list({process for cluster in clusters for process in cluster.processes.values()}))
-    datagram_rate = datagram_count * SECOND_NS / (last_usage.time_ns - first_usage.time_ns)
-    return injector.events, measure_processes(first, first_usage, last_usage) | {"receiver_datagram_rate": datagram_rate}
+    report = measure_processes(first, first_usage, last_usage)
+    report["receiver_datagram_rate"] = datagram_count * SECOND_NS / (last_usage.time_ns - first_usage.time_ns)
+    return injector.events, report
 
 
 def select_shared_events(first: Cluster, events: Sequence[FaultEvent]) -> list[FaultEvent]:
@@ -239,4 +241,5 @@ def run_streams(scenario: Scenario, options: RunOptions) -> Report:
         shared_events = select_shared_events(first, events)
         reports = [run_checker(cluster, events if cluster is first else shared_events) for cluster in clusters]
         busy_count = scenario.streams.count - scenario.streams.idle_count
-        return merge_reports(clusters, reports, min(scenario.streams.spinning_count or busy_count, busy_count)) | measurements
+        measured_count = min(scenario.streams.spinning_count or busy_count, busy_count)
+        return merge_reports(clusters, reports, measured_count) | measurements

@@ -10,7 +10,8 @@ from typing import Any
 from .report import Report
 
 SUMMARY_KEYS = """
-    stream_count host_count reader_count published_count published_rate burst_rate max_rate fault_count gap_count snapshot_count
+    stream_count host_count reader_count published_count published_rate burst_rate max_rate
+    fault_count gap_count snapshot_count
     local_p50_ns local_p999_ns local_worst_p999_ns local_burst_p999_ns
     remote_p50_ns remote_p999_ns remote_worst_p999_ns remote_burst_p999_ns noise_floor_p999_ns
     one_stream_remote_p50_ns one_stream_remote_p999_ns stream_p999_ratio receiver_datagram_rate
