@@ -29,6 +29,8 @@ The bound was first announced too. Seed 3386 with `reported_losses` showed the c
 
 - A stated loss is never supplied by another handler, as in 0.3. A handler that knows which message it lost skips its sequence.
 - The ITCH example stated a loss only to load a later snapshot. Before the first message, `load_snapshot` now accepts that by itself.
+- A standby does not copy a table whose snapshot is exactly at the stated sequence, because that could precede the loss. It stays `state_incomplete`, so a takeover costs a gap
+  (`LossWithSnapshot.*`, expected to fail). Seed 3700288 with `reported_losses,handler_snapshots` is probably the same. `has_segment_stated_loss` could accept such a table if the loss is another publisher's.
 - [A loss that no other publisher hears of](bugs/unannounced-stated-loss.md) can still vanish.
 
 ## Tests

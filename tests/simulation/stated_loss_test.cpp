@@ -121,6 +121,17 @@ TEST_F(UnannouncedLoss, OfACrashedPublisherStaysAFeedGap) {
   test_support::expect_failure("unannounced-stated-loss", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
 }
 
+class LossWithSnapshot : public StatedLoss {};
+
+TEST_F(LossWithSnapshot, AtTheSameSequenceLeavesTheStandbyReady) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  send_updates_for(500 * kMillisecondNs, kOtherQuote);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  test_support::expect_failure("snapshot-at-stated-loss", [&] { EXPECT_TRUE(get_publisher(kStandby).is_ready()); });
+}
+
 TEST_P(StatedLoss, IsAFeedGapIfTheOtherHandlerCrashesBeforeItSuppliesIt) {
   open_session();
   hosts_[GetParam()]->report_feed_loss();
