@@ -231,6 +231,7 @@ ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
     table.inherit_keys(root);
     file.streams.push_back(read_stream(table, file.shared, hosts, authentication));
   }
+  read_batch_intervals(stream_tables, file);
   validate_streams(stream_tables, host_tables, hosts, file);
   return file;
 }

@@ -36,6 +36,7 @@ void read_groups(ConfigTable& stream_table, Config& config) {
     stream_table.reject_value("number", fmt::format("gives {}={}, which is no multicast address; lower network.{}", key,
                                                     format_address(*group), key));
   }
+  table.accept_key("batch_interval");
   table.reject_unknown_keys();
 }
 
@@ -166,6 +167,30 @@ void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Conf
     return std::ranges::find(publisher_names, host.name) - publisher_names.begin();
   });
   config.cluster.set_hosts(std::move(stream_hosts));
+}
+
+void read_batch_intervals(std::span<ConfigTable> stream_tables, ClusterFile& file) {
+  // Half of a thread's time then goes to datagrams.
+  constexpr std::int64_t kIntervalPerStreamNs = 4 * kMicrosecondNs;
+  for (std::size_t host_index = 0; host_index < file.threads.size(); ++host_index) {
+    const std::size_t thread_count = file.threads[host_index].writer_cpus.size();
+    const std::vector<const Config*> streams =
+        list_host_streams(file, file.shared.cluster.hosts[host_index].name, Role::kReceiver);
+    std::vector<std::int64_t> stream_counts(thread_count);
+    for (const Config* config : streams) ++stream_counts[get_thread_index(*config, thread_count)];
+    for (const Config* config : streams) {
+      const std::int64_t stream_count = stream_counts[get_thread_index(*config, thread_count)];
+      std::int64_t& interval_ns = file.streams[config - file.streams.data()].cluster.batch_interval_ns;
+      if (stream_count > 1) interval_ns = std::max(interval_ns, kIntervalPerStreamNs * stream_count);
+    }
+  }
+  for (std::size_t index = 0; index < file.streams.size(); ++index) {
+    ClusterConfig& cluster = file.streams[index].cluster;
+    const std::int64_t max_interval_ns = cluster.max_age_ns / 4;
+    cluster.batch_interval_ns = std::min(cluster.batch_interval_ns, max_interval_ns);
+    stream_tables[index].get_table("network").read_duration("batch_interval", cluster.batch_interval_ns,
+                                                            {0, max_interval_ns});
+  }
 }
 
 void validate_streams(std::span<ConfigTable> stream_tables, std::span<ConfigTable> host_tables,

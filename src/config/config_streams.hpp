@@ -15,6 +15,9 @@ void read_stream_identity(ConfigTable& table, Config& config);
 // Sets config.cluster.hosts to those of `hosts` that take the stream, with their roles and settings in it.
 void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Config& config);
 
+// The default depends on the number of streams that share a receiver's thread with the stream.
+void read_batch_intervals(std::span<ConfigTable> stream_tables, ClusterFile& file);
+
 // Rejects what two streams must not have in common, and hosts' settings that fit no stream.
 void validate_streams(std::span<ConfigTable> stream_tables, std::span<ConfigTable> host_tables,
                       std::span<const FileHost> hosts, const ClusterFile& file);

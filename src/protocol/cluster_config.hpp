@@ -86,7 +86,8 @@ struct ClusterConfig {
   // Of `hosts`, set by set_hosts. The first has the mirror addresses too.
   std::vector<std::uint32_t> publisher_addresses;
   std::vector<std::uint32_t> recovery_addresses;
-  std::uint32_t mtu = 1500;  // 576 to 9000.
+  std::int64_t batch_interval_ns = 0;  // See BatchPacer. 0: a sender never waits.
+  std::uint32_t mtu = 1500;            // 576 to 9000.
   int multicast_ttl = 1;
   int socket_buffer_bytes = 16 << 20;
   std::int64_t idle_sleep_ns = 100 * kMicrosecondNs;  // For IdleStrategy::kSleep.

@@ -101,6 +101,16 @@ TEST(StreamsConfigTest, SharesEveryPortExceptThoseOfPublishers) {
   EXPECT_EQ(format_endpoint(arca.get_endpoint(arca.repair_group, Port::kRepair)), "239.255.70.10:14601");
 }
 
+TEST(StreamsConfigTest, DerivesBatchIntervalFromFullestReceiverThread) {
+  const auto get_interval_ns = [](std::string_view arca_keys) {
+    return find_stream(parse_file("", arca_keys), "arca").cluster.batch_interval_ns;
+  };
+  EXPECT_EQ(get_interval_ns(""), 8 * kMicrosecondNs);
+  EXPECT_EQ(get_interval_ns("publishers = ['b']"), 0) << "no thread has both streams";
+  EXPECT_EQ(get_interval_ns("max_age = '20us'"), 5 * kMicrosecondNs);
+  EXPECT_EQ(get_interval_ns("network.batch_interval = '0s'"), 0);
+}
+
 TEST(StreamsConfigTest, LetsLinkedHandlerIgnoreInheritedFeed) {
   const ClusterFile file = parse_file("[feed]\nrate = 5", "feed = {source = 'linked', age_from = 'arrival'}");
   EXPECT_TRUE(file.streams[0].has_feed_table);

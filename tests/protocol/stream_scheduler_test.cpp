@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "core/stream_name.hpp"
+#include "protocol/streams/batch_pacer.hpp"
 #include "wire/envelope.hpp"
 
 namespace furlong {
@@ -155,6 +156,26 @@ TEST_F(StreamSchedulerTest, InterruptsWaitWhenAnotherThreadRoutesDatagram) {
   EXPECT_EQ(sockets_.interrupt_count, 1);
   sockets_.on_wait = [] { FAIL() << "it blocked although an inbox has a datagram"; };
   scheduler_.wait_for_work(kSecondNs);
+}
+
+TEST(BatchPacerTest, SpacesBatchesUntilTheRateFillsThem) {
+  const auto count_batches = [](std::uint64_t updates_per_ms, std::int64_t interval_ns) {
+    BatchPacer pacer({.batch_interval_ns = interval_ns});
+    int batch_count = 0;
+    std::uint64_t sent_count = 0;
+    std::int64_t next_batch_ns = 0;
+    for (std::int64_t now_ns = 0; now_ns < 10 * kMillisecondNs; now_ns += kMicrosecondNs) {
+      const std::uint64_t update_count = updates_per_ms * now_ns / kMillisecondNs;
+      if (now_ns < next_batch_ns || update_count == std::exchange(sent_count, update_count)) continue;
+      next_batch_ns = pacer.record_batch(1 + update_count, now_ns);
+      ++batch_count;
+    }
+    return batch_count;
+  };
+  EXPECT_NEAR(count_batches(125, 0), 1250, 1);
+  EXPECT_NEAR(count_batches(125, 50 * kMicrosecondNs), 200, 1);
+  EXPECT_NEAR(count_batches(10, 50 * kMicrosecondNs), 100, 1);
+  EXPECT_NEAR(count_batches(8000, 50 * kMicrosecondNs), 1250, 10);
 }
 
 }  // namespace

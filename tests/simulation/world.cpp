@@ -15,6 +15,7 @@ ClusterConfig set_feed_clock(ClusterConfig config, FaultKinds kinds) {
   config.feed_clock = kinds.contains(kAgesFromArrival) ? FeedClock::kArrival
                       : is_declared                    ? FeedClock::kDeclared
                                                        : FeedClock::kProbed;
+  if (kinds.contains(kSharedPorts)) config.batch_interval_ns = std::min(config.max_age_ns / 4, 2 * World::kMeanStepNs);
   return config;
 }
 

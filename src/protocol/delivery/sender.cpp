@@ -145,13 +145,15 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   }
   if (encoder_.is_empty()) return;
   hold_end_ns_ = kNoTimeNs;
+  if (state_) next_batch_ns_ = pacer_.record_batch(state_->next_sequence, now_ns);
   if (shard_sender_.is_active()) {
-    next_batch_ns_ = encoder_.is_full() ? now_ns : now_ns + shard_sender_.get_batch_interval_ns();
+    next_batch_ns_ =
+        encoder_.is_full() ? now_ns : std::max(next_batch_ns_, now_ns + shard_sender_.get_batch_interval_ns());
     next_heartbeat_ns_ = now_ns + std::min(context_.config.max_age_ns / 8, kMaxRepeatIntervalNs);
   }
   batch_ = encoder_.finish_data();
   if (path_index_ == 0) context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
-  repeat_interval_ns_ = std::min(interval_ns, kMaxRepeatIntervalNs);
+  repeat_interval_ns_ = std::min(std::max(interval_ns, pacer_.get_min_repeat_interval_ns()), kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
   was_idle_ = false;
 }

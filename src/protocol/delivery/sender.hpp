@@ -10,6 +10,7 @@
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
 #include "protocol/relay/shard_sender.hpp"
+#include "protocol/streams/batch_pacer.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
@@ -74,6 +75,7 @@ class Sender {
   std::unique_ptr<Counters> decoder_counters_ = std::make_unique<Counters>();
   MessageDecoder decoder_;
   BatchEncoder encoder_;
+  BatchPacer pacer_{context_.config};
   std::vector<Destination> destinations_;
   ShardSender shard_sender_{context_};
   std::optional<StreamState> state_;

@@ -162,3 +162,9 @@ def test_bad_input_is_an_error_and_not_a_violation(run_scenario, arguments, expe
     _, output = run_scenario(*arguments, expected_status=2)
     assert expected_message in output
     assert "Traceback" not in output
+
+
+def test_each_of_several_streams_keeps_its_promises_under_faults(run_scenario):
+    report, _ = run_scenario("many-streams-faults", "--set=streams.count=2")
+    assert report["stream_count"] == 2
+    assert {reader["name"].partition("/")[0] for reader in report["readers"]} == {"stream1", "stream2"}
