@@ -14,7 +14,7 @@
 **Fix.** Admission, the feed mark and the refresh cycle lost their detection. A zeroed C update has no flag, and such programs exist, so the C API ends an event with each message until the
 program's first end flag, of any kind of update. A definition precedes every quote, so that is normally its first call.
 
-**What remains.** A C program whose first event spans several calls and includes its first definitions has not opted in during that event, and readers get it as in 0.3. A C++ program that builds updates without the
+**What remains.** A C program whose first event spans several calls, before any end flag, has not opted in during that event, and readers get it as in 0.3. That is open (`StreamTest.FirstEventSpansCallsWithoutAnEarlierEndFlag`). A C++ program that builds updates without the
 `make_` functions, or another sender of the live feed, must set the flag; otherwise its readers are stale, and `describe_staleness()` names the open event.
 
 **Test.** `EventFlag.FirstEventOfAFeedWithFlagsSpansMessages` failed before. The simulation's `long_events` no longer keeps a flag on the first quote of each item. `StreamTest.EventsSpanCallsFromTheFirstEndFlagOfAnyKind` covers C.

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "furlong/furlong.h"
+#include "support/expected_failure.hpp"
 
 namespace {
 
@@ -163,6 +164,17 @@ TEST_F(StreamTest, EventsSpanCallsFromTheFirstEndFlagOfAnyKind) {
   ASSERT_EQ(events_.deliveries.size(), 5U);
   EXPECT_FALSE(events_.deliveries[3].is_event_end);
   EXPECT_TRUE(events_.deliveries[4].is_event_end);
+}
+
+TEST_F(StreamTest, FirstEventSpansCallsWithoutAnEarlierEndFlag) {
+  start_stream();
+  FurlongUpdate last_quote = make_quote(1);
+  last_quote.flags = FURLONG_FLAG_END_OF_EVENT;
+  for (const FurlongUpdate& update : {make_quote(0), last_quote}) publish_updates({update});
+  poll_until_current();
+  ASSERT_EQ(events_.deliveries.size(), 2U);
+  furlong::test_support::expect_failure("first-event-of-a-session",
+                                        [&] { EXPECT_FALSE(events_.deliveries[0].is_event_end); });
 }
 
 TEST_F(StreamTest, ChangesTheSubscription) {
