@@ -57,3 +57,24 @@ The property test adds and removes symbols and prefixes between laps, symbol mov
 - An instrument that a failed snapshot had marked as changed was still listed after its removal.
 
 It also fails within 50 seeds if the copies skip their replay, do not wait for the reader, or ignore a definition on the way.
+
+## A prefix in a universe of 1.5M instruments
+
+Both directions made the subscriber stale at the default `max_age` of 1 ms. `clients_prefix_cost` replaces one prefix by the next at 2M updates/s. A letter has 57,693 instruments.
+Two runs of each build on a busy machine, in µs:
+
+| Build | Longest poll: 85 instruments | 2,219 | A letter | Removal of a letter | Changes with a stale period, of 14 |
+|---|---|---|---|---|---|
+| 8daf250 | 1,040 to 1,610 | 1,080 to 1,210 | 12,100 to 84,200 | 2,670 to 3,200 | 14 |
+| Additions in ranges of ids; the hash table is rebuilt in steps | 215 to 330 | 11,100 to 13,800 | 130 to 7,500 | 760 to 1,530 | 12 |
+| Also small pages for what a step touches, and a removal that touches no state | 290 to 310 | 460 to 480 | 140 to 540 | 340 to 520 | 0 |
+
+- **Ranges.** Each step is the earlier addition, for as many candidates as take an eighth of `max_age`. The table follows the prefix for the ids below the end of the last range,
+  so a definition there binds as usual, and one above it is left to its range. The steps take at most half of the time, and a letter takes 30 to 45 ms in all.
+- **One snapshot at the end** was not built. The copies would have to follow the ring by themselves, installing 6 MB of them takes a millisecond, and so would the program's own callback.
+- **Page faults** were the surprise. The first touch of a huge page took 6 ms in this virtual machine, whose host backs it with 512 small ones. Rows are therefore reserved once as address space,
+  and steps fill them in small pages. A whole snapshot still uses huge ones.
+- **Removal** read and cleared two cache lines for each instrument. It now compares the first eight bytes of each symbol in a separate array and clears a bit, which queries test.
+  A removal in steps was rejected: a program may free its own state when the call returns. So removing over about 100,000 instruments at once still exceeds 1 ms.
+
+The property test has two more subscribers, whose `max_age` makes a step one or two ids. `LargePrefixIsAddedInShortPolls` fails without the ranges.

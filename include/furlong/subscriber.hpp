@@ -98,10 +98,13 @@ class Subscriber {
   void wait(std::int64_t timeout_ns = 100 * kMillisecondNs) noexcept;
 
   // These change the subscription, also from a callback, and other instruments stay live. An addition takes effect in a
-  // later poll, usually the next or the one after, with a snapshot that lists the added instruments. They throw
-  // std::invalid_argument for text that is not 1 to 24 bytes, and for a subscriber of every instrument.
+  // later poll, usually the next or the one after, with a snapshot that lists the added instruments. A prefix
+  // of many instruments takes several such snapshots. They throw std::invalid_argument for text that is not 1 to 24
+  // bytes, and for a subscriber of every instrument.
   InstrumentHandle subscribe(std::string_view symbol);
   void subscribe_prefix(std::string_view prefix);
+  // False from the last snapshot of the additions on.
+  [[nodiscard]] bool has_pending_additions() const noexcept;
   // False if the argument was not subscribed as such. An instrument stays while any symbol or prefix selects it. A
   // removed one has no state, and keeps its handle. After a call from on_update, the rest of that batch is still
   // delivered.
@@ -239,7 +242,9 @@ class Subscriber {
   }
 
   [[nodiscard]] bool has_state(InstrumentHandle instrument) const noexcept {
-    return instrument.index < get_batch().instrument_count && batch_->has_states;
+    const std::uint32_t index = instrument.index;
+    return index < get_batch().instrument_count && batch_->has_states &&
+           (batch_->followed_words == nullptr || (batch_->followed_words[index / 64] >> (index % 64) & 1U) != 0);
   }
   [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
                                                         std::uint8_t field) const noexcept {

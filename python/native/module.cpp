@@ -120,6 +120,8 @@ void declare_subscription(py::class_<PythonSubscriber>& type) {
       .def("subscribe_prefix", &call_with_text<&Subscriber::subscribe_prefix>, "prefix"_a)
       .def("unsubscribe", &call_with_text<&Subscriber::unsubscribe>, "symbol"_a, kRemovalHelp)
       .def("unsubscribe_prefix", &call_with_text<&Subscriber::unsubscribe_prefix>, "prefix"_a, kRemovalHelp)
+      .def("has_pending_additions", &query_subscriber<&Subscriber::has_pending_additions>,
+           "False from the last snapshot of the added symbols and prefixes on.")
       .def("request_change", request_change, "instrument"_a, "Queues an unchanged instrument, with conflate=True.")
       .def("get_undefined_symbols", get_undefined_symbols, "The subscribed symbols without a definition.");
 }

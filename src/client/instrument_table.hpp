@@ -38,12 +38,24 @@ class InstrumentTable {
   [[nodiscard]] SymbolFingerprints& get_fingerprints() noexcept { return fingerprints_; }
 
   // A followed symbol is bound whenever it is defined, so it may only start to be followed as part of a snapshot.
-  void follow(std::uint32_t handle) noexcept { is_followed_[handle] = true; }
-  // Also removes its binding and its state.
+  void follow(std::uint32_t handle) noexcept;
+  // Also removes its binding. To save a cache miss, its state is undefined until follow clears it.
   void unfollow(std::uint32_t handle) noexcept;
+  // A bit for each handle. Null without a filter.
+  [[nodiscard]] const std::uint64_t* get_followed_words() const noexcept {
+    return is_filtered_ ? followed_words_.data() : nullptr;
+  }
+  // Appends those whose symbol starts with `prefix`.
+  void find_followed_handles(const Symbol& prefix, std::vector<std::uint32_t>& handles) const;
   [[nodiscard]] PrefixSet& get_followed_prefixes() noexcept { return followed_prefixes_; }
+  // Prefixes whose addition is in progress. They are followed for the ids below end_id.
+  struct PartialPrefixes {
+    PrefixSet prefixes;
+    std::uint32_t end_id = 0;
+  };
+  [[nodiscard]] PartialPrefixes& get_partial_prefixes() noexcept { return partial_prefixes_; }
   [[nodiscard]] bool is_followed(std::uint32_t handle) const noexcept {
-    return handle != kNone && (!is_filtered_ || is_followed_[handle]);
+    return handle != kNone && (!is_filtered_ || (followed_words_[handle / 64] >> (handle % 64) & 1U) != 0);
   }
   [[nodiscard]] bool follows_symbol(const Symbol& symbol) const noexcept {
     return is_followed(find_symbol(symbol)) || followed_prefixes_.has_prefix_of(symbol);
@@ -53,7 +65,10 @@ class InstrumentTable {
   // These return a handle's index, or kNone.
   [[nodiscard]] std::uint32_t find_symbol(const Symbol& symbol) const noexcept;
   // The handle of a followed symbol. A new one that a prefix or the absence of a filter selects gets the next handle.
-  [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol) noexcept;
+  [[nodiscard]] std::uint32_t resolve_symbol(const Symbol& symbol, std::uint32_t instrument_id = kNone) noexcept;
+  // True if added_count more handles fit without a rebuild of the hash table. Otherwise it has done a part of that
+  // rebuild, for up to max_step_count handles.
+  [[nodiscard]] bool prepare_handles(std::size_t added_count, std::size_t max_step_count);
   // Starts the cache miss of a later lookup of `symbol`.
   void prefetch_symbol(const Symbol& symbol) const noexcept;
   // Starts the cache misses of looking up and overwriting every instrument, if they fit a core's cache.
@@ -80,10 +95,17 @@ class InstrumentTable {
   [[nodiscard]] bool accept_definition(const Update& definition) noexcept;
 
  private:
-  [[nodiscard]] std::uint32_t get_bucket_mask() const noexcept { return buckets_.size() - 1; }
-  [[nodiscard]] std::uint32_t find_bucket(const Symbol& symbol) const noexcept;
-  void index_symbol(std::uint32_t handle, const Symbol& symbol) noexcept;
-  void reserve_handles(std::size_t capacity);
+  // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
+  // The bits above get_mask() are those of the hash, so that a collision rarely loads another symbol.
+  struct Buckets : HugePageVector<std::uint32_t> {
+    [[nodiscard]] std::uint32_t get_mask() const noexcept { return size() - 1; }
+  };
+
+  [[nodiscard]] std::uint32_t find_bucket(const Buckets& buckets, const Symbol& symbol) const noexcept;
+  void index_symbol(Buckets& buckets, std::uint32_t handle, const Symbol& symbol) const noexcept;
+  void begin_growth(std::size_t capacity, bool is_in_steps = false);
+  // True once it has replaced buckets_.
+  bool advance_growth(std::size_t max_step_count);
   void set_handle(std::uint32_t instrument_id, std::uint32_t handle) noexcept;
   std::uint32_t add_handle(const Symbol& symbol);
 
@@ -96,11 +118,19 @@ class InstrumentTable {
   std::vector<std::uint64_t> invalid_handle_words_;
   KeySet needed_keys_;
   SymbolFingerprints fingerprints_;
-  std::vector<bool> is_followed_;  // By handle, with a filter.
+  std::vector<std::uint64_t> followed_words_;  // With a filter.
+  HugePageVector<std::uint64_t> heads_;        // By handle, with a filter: the first eight bytes of the symbol.
   PrefixSet followed_prefixes_;
-  // Handles by symbol, with linear probing. A node-based map would allocate when a symbol is defined mid-day.
-  // The bits above get_bucket_mask() are those of the hash, so that a collision rarely loads another symbol.
-  HugePageVector<std::uint32_t> buckets_;
+  PartialPrefixes partial_prefixes_;
+  Buckets buckets_;
+  std::size_t capacity_ = 0;  // Of buckets_, in handles.
+  // The replacement of buckets_, while its capacity is not 0. It has the handles below indexed_count.
+  struct {
+    Buckets buckets;
+    std::size_t bucket_count = 0;
+    std::size_t capacity = 0;
+    std::uint32_t indexed_count = 0;
+  } growth_;
 };
 
 }  // namespace furlong

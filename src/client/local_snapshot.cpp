@@ -179,7 +179,7 @@ void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
     std::size_t is_changed = std::exchange(is_changed_[handle], 0);
     if (table_.get_id(handle) != kNone) {
       is_changed |= static_cast<std::size_t>(is_all_changed);
-    } else if (instruments[handle].state.is_defined != 0) {
+    } else if (table_.is_followed(handle) && instruments[handle].state.is_defined != 0) {
       instruments[handle].state = {};
       is_changed = 1;
     }

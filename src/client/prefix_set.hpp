@@ -32,6 +32,11 @@ class PrefixSet {
     }
     return false;
   }
+  // Whether a symbol can start with both `prefix` and one of the set.
+  [[nodiscard]] bool overlaps(const Symbol& prefix) const noexcept {
+    const auto next = prefixes_.lower_bound(prefix.get_text());
+    return has_prefix_of(prefix) || (next != prefixes_.end() && next->starts_with(prefix.get_text()));
+  }
 
  private:
   std::set<std::string, std::less<>> prefixes_;

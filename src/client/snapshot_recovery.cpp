@@ -9,6 +9,7 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
+constexpr std::int64_t kEntryAdditionNs = 250;
 
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
@@ -62,8 +63,16 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
 }
 
 bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
-  const Subscription::Progress progress = subscription_.advance_additions(view, reader_.get_state().ring_position);
-  if (progress == Subscription::Progress::kFailed) next_addition_ns_ = batch_.clock() + kAdditionRetryNs;
+  // A step takes about an eighth of max_age, and all steps half of the time. In a backtest they take no time.
+  const std::size_t max_entry_count =
+      segment_.is_real_time() ? 1 + batch_.max_age_ns / 8 / kEntryAdditionNs : view.get_geometry().max_instruments + 1;
+  const std::int64_t start_ns = batch_.clock();
+  const Subscription::Progress progress =
+      subscription_.advance_additions(view, reader_.get_state().ring_position, max_entry_count);
+  const std::int64_t end_ns = batch_.clock();
+  if (subscription_.has_additions()) next_addition_ns_ = end_ns + std::min(end_ns - start_ns, batch_.max_age_ns);
+  if (progress == Subscription::Progress::kFailed)
+    next_addition_ns_ = std::max(next_addition_ns_, end_ns + kAdditionRetryNs);
   if (progress != Subscription::Progress::kAdded) return false;
   describe_partial_snapshot(subscription_.get_added_instruments(),
                             subscription_.get_addition_position().get_feed_position());
@@ -80,7 +89,7 @@ bool SnapshotRecovery::change_symbol(const SegmentView& view) noexcept {
   }
   const Update& definition = record.update;
   const std::uint32_t old_handle = table_.get_handle(definition.instrument_id);
-  const std::uint32_t new_handle = table_.resolve_symbol(definition.symbol);
+  const std::uint32_t new_handle = table_.resolve_symbol(definition.symbol, definition.instrument_id);
   if (table_.is_filtered()) table_.get_fingerprints().record_symbol(definition.instrument_id, definition.symbol);
   std::size_t changed_count = 0;
   for (const std::uint32_t handle : {std::min(old_handle, new_handle), std::max(old_handle, new_handle)}) {

@@ -53,6 +53,8 @@ InstrumentHandle Subscriber::subscribe(std::string_view symbol) {
 
 void Subscriber::subscribe_prefix(std::string_view prefix) { core_->get_subscription().add_prefix(prefix); }
 
+bool Subscriber::has_pending_additions() const noexcept { return core_->get_subscription().has_additions(); }
+
 bool Subscriber::unsubscribe(std::string_view symbol) {
   const bool was_subscribed = core_->get_subscription().remove_symbol(symbol);
   core_->apply_subscription();

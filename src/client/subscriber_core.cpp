@@ -433,9 +433,11 @@ PollStep SubscriberCore::report_incomplete_state() noexcept {
 
 PollStep SubscriberCore::add_instruments() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
-  if (subscription_.has_additions() && view && recovery_.is_addition_due(now_ns_) && recovery_.add_instruments(*view)) {
+  if (!subscription_.has_additions() || !view || !recovery_.is_addition_due(now_ns_)) return PollStep::kDone;
+  const bool has_added = recovery_.add_instruments(*view);
+  publish_instruments();
+  if (has_added) {
     batch_.open_event(subscription_.get_addition_position().open_event_sequence);
-    publish_instruments();
     schedule_snapshot_event();
   }
   return PollStep::kDone;
@@ -491,6 +493,7 @@ void SubscriberCore::publish_position() noexcept {
 
 void SubscriberCore::publish_instruments() noexcept {
   batch_.invalid_handles = table_.get_invalid_handles();
+  batch_.followed_words = table_.get_followed_words();
   batch_.instruments = table_.get_instruments().data();
   batch_.instrument_count = static_cast<std::uint32_t>(table_.get_instruments().size());
 }

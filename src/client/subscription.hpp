@@ -17,6 +17,10 @@ namespace furlong {
 //
 // An addition cannot take effect at once: the segment's table may be ahead of the reader. So its entries are copied as
 // of the cursor, and enter the table once the reader has passed that position (journal/changing-subscriptions.md).
+// Prefixes take that step for one range of ids after another, so that no poll is long.
+//
+// Invariant: the table follows each requested pattern that is not in added_symbols_, added_prefixes_ or
+// scanned_prefixes_. It follows those of scanned_prefixes_ for the ids below its PartialPrefixes::end_id.
 class Subscription {
  public:
   // Throws std::invalid_argument for a bad or repeated symbol, or a bad prefix.
@@ -33,17 +37,20 @@ class Subscription {
   void apply_removals(ChangeQueue& changes) noexcept;
   [[nodiscard]] bool has_removals() const noexcept { return !removed_handles_.empty(); }
 
-  [[nodiscard]] bool has_additions() const noexcept { return !additions_.empty(); }
+  [[nodiscard]] bool has_additions() const noexcept {
+    return !added_symbols_.empty() || !added_prefixes_.empty() || !scanned_prefixes_.empty();
+  }
   // Precedes a snapshot of the whole table, which then includes the additions.
-  void follow_all_additions() noexcept { follow_additions(additions_.size()); }
+  void follow_all_additions() noexcept;
 
-  enum class Progress : std::uint8_t { kAdded, kReaderIsBehind, kFailed };
-  // For a table that is exact at ring_position.
-  [[nodiscard]] Progress advance_additions(const SegmentView& view, std::uint64_t ring_position) noexcept;
+  enum class Progress : std::uint8_t { kAdded, kInProgress, kFailed };
+  // For a table that is exact at ring_position. It copies at most max_entry_count entries for prefixes.
+  [[nodiscard]] Progress advance_additions(const SegmentView& view, std::uint64_t ring_position,
+                                           std::size_t max_entry_count) noexcept;
   // The defined instruments of the last kAdded.
   [[nodiscard]] std::span<const InstrumentHandle> get_added_instruments() const noexcept { return added_instruments_; }
   [[nodiscard]] const StreamPosition& get_addition_position() const noexcept { return copies_.get_position(); }
-  // Whether the last kAdded had a prefix, or a symbol without a definition.
+  // Whether the last kAdded completed a prefix, or a symbol without a definition.
   [[nodiscard]] bool may_addition_lack_symbols() const noexcept { return may_addition_lack_symbols_; }
   [[nodiscard]] bool has_prefixes() const noexcept { return !prefixes_.is_empty(); }
 
@@ -55,8 +62,11 @@ class Subscription {
 
  private:
   [[nodiscard]] Symbol parse_text(const char* parameter_name, std::string_view text) const;
-  void remove_unless_selected(std::uint32_t handle);
-  void follow_additions(std::size_t count) noexcept;
+  void follow_symbols(std::size_t count) noexcept;
+  void begin_scan();
+  void cancel_scan();
+  void finish_scan();
+  [[nodiscard]] std::vector<std::uint32_t> find_step_ids(std::size_t max_entry_count);
   void install_copies() noexcept;
 
   InstrumentTable& table_;
@@ -64,8 +74,13 @@ class Subscription {
   PrefixSet prefixes_;
   std::vector<std::uint32_t> removed_handles_;  // Nothing selected them after some call. It can have repeats.
 
-  std::vector<SymbolPattern> additions_;
-  std::size_t copied_count_ = 0;  // copies_ covers this many of additions_.
+  std::vector<SymbolPattern> added_symbols_;
+  std::vector<SymbolPattern> added_prefixes_;  // They wait for the next scan of the ids.
+  std::vector<SymbolPattern> scanned_prefixes_;
+  // While has_copies_, copies_ covers this many of added_symbols_, and scanned_prefixes_ for the ids below the other.
+  bool has_copies_ = false;
+  std::size_t copied_symbol_count_ = 0;
+  std::uint32_t copied_end_id_ = 0;
   PartialSnapshot copies_;
   std::uint64_t fingerprint_version_ = 0;  // When the ids of copies_ were chosen.
   std::vector<InstrumentHandle> added_instruments_;

@@ -32,7 +32,10 @@ class ValueSet {
 
 }  // namespace
 
-std::vector<std::uint32_t> SymbolFingerprints::find_candidates(std::span<const SymbolPattern> patterns) const {
+std::vector<std::uint32_t> SymbolFingerprints::find_candidates(std::span<const SymbolPattern> patterns,
+                                                               std::uint32_t begin_id, std::uint32_t end_id,
+                                                               std::size_t max_count) const {
+  if (patterns.empty()) return {};
   ValueSet hashes;
   ValueSet initials;
   for (const SymbolPattern& pattern : patterns) {
@@ -44,12 +47,14 @@ std::vector<std::uint32_t> SymbolFingerprints::find_candidates(std::span<const S
     for (unsigned index = 0; index < value_count; ++index) initials.insert(get_initials(pattern.text) + index);
   }
   std::vector<std::uint32_t> candidates;
-  for (std::uint32_t first_id = 0; first_id < id_count_; first_id += kBlockSize) {
+  end_id = std::min(end_id, id_count_);
+  for (std::uint32_t first_id = begin_id; first_id < end_id; first_id += kBlockSize) {
     if (!hashes.may_contain_any(&hashes_[first_id]) && !initials.may_contain_any(&initials_[first_id])) continue;
-    const std::uint32_t end_id = std::min(first_id + kBlockSize, id_count_);
-    for (std::uint32_t instrument_id = first_id; instrument_id < end_id; ++instrument_id) {
+    const std::uint32_t block_end_id = std::min(first_id + kBlockSize, end_id);
+    for (std::uint32_t instrument_id = first_id; instrument_id < block_end_id; ++instrument_id) {
       if (hashes.contains(hashes_[instrument_id]) || initials.contains(initials_[instrument_id])) {
         candidates.push_back(instrument_id);
+        if (candidates.size() == max_count) return candidates;
       }
     }
   }

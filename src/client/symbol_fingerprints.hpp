@@ -42,8 +42,12 @@ class SymbolFingerprints {
 
   // Changes whenever an id gets another fingerprint.
   [[nodiscard]] std::uint64_t get_version() const noexcept { return version_; }
-  // In increasing order: every id whose symbol matches one of `patterns`, and a few others.
-  [[nodiscard]] std::vector<std::uint32_t> find_candidates(std::span<const SymbolPattern> patterns) const;
+  // In increasing order: every id from begin_id to below end_id whose symbol matches one of `patterns`, and a few
+  // others. It stops after max_count.
+  [[nodiscard]] std::vector<std::uint32_t> find_candidates(std::span<const SymbolPattern> patterns,
+                                                           std::uint32_t begin_id = 0,
+                                                           std::uint32_t end_id = UINT32_MAX,
+                                                           std::size_t max_count = SIZE_MAX) const;
 
  private:
   [[nodiscard]] static std::uint16_t get_initials(const Symbol& symbol) noexcept {

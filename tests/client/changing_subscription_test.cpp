@@ -85,6 +85,35 @@ TEST_F(ChangingSubscription, PrefixSelectsPresentAndFutureSymbols) {
   EXPECT_THAT(drain(), ElementsAre("update 7 IBM"));
 }
 
+TEST_F(ChangingSubscription, LargePrefixIsAddedInShortPolls) {
+  constexpr std::uint32_t kCount = 20'000;
+  geometry.max_instruments = 3 + kCount;
+  host.replace_segment(geometry);
+  host.install_current_state();
+  for (std::uint32_t index = 0; index < kCount; ++index)
+    host.publish(define_symbol(3 + index, "O" + std::to_string(index)));
+  subscribe({.symbols = {"IBM"}});
+  struct {
+    void on_snapshot(const Snapshot& snapshot) {
+      added_count += snapshot.changed_instruments.size();
+      test_time_ns += kMicrosecondNs * std::ssize(snapshot.changed_instruments);
+    }
+    void on_status(Status /*status*/) { ADD_FAILURE() << "the status changed: added_count=" << added_count; }
+    std::size_t added_count = 0;
+  } handler;
+  subscriber->subscribe_prefix("O");
+  std::uint64_t trade_count = 0;
+  for (; subscriber->has_pending_additions(); ++trade_count) {
+    host.publish_batch({make_trade(3, 0, {7, 1}), make_trade(2 + kCount, 0, {7, 1})});
+    subscriber->poll(handler);
+  }
+  host.publish_heartbeat();
+  subscriber->poll_pending(handler);
+  EXPECT_EQ(handler.added_count, kCount);
+  for (const char* const symbol : {"O0", "O19999"})
+    EXPECT_EQ(subscriber->get_fresh_volume(subscriber->find_instrument(symbol).value_or(kFirstHandle)), trade_count);
+}
+
 TEST_F(ChangingSubscription, StartsWithPrefixesOrWithNothing) {
   EXPECT_THAT(subscribe({.prefixes = {"X", "BA"}}), ElementsAre("snapshot 1:3 BAC XOM", "live"));
   EXPECT_THAT(subscribe({.starts_empty = true}), ElementsAre("snapshot 1:3", "live"));

@@ -22,13 +22,20 @@ class RandomHistory {
     add_filtered_reader();
     for (const bool conflate : {false, true}) {
       changing_readers_.push_back(&readers_.emplace_back(host_, std::vector<std::string>{"S1"}, conflate));
+      // With such a max_age, a prefix is added one or two ids at a time.
+      const SubscriberOptions options{.stream = "test",
+                                      .symbols = {"S1"},
+                                      .max_age_ns = conflate ? 1900 : 3900,
+                                      .clock = &get_test_time_ns,
+                                      .conflate = conflate};
+      changing_readers_.push_back(&readers_.emplace_back(host_.get_model(), options, host_.make_provider()));
     }
   }
 
   void run() {
     for (int step = 0; step < 300; ++step) {
       const std::uint64_t action = random_() % 100;
-      if (step % 3 == 0) change_subscription();
+      if (step % 3 != 0) change_subscription();
       if (action < 45) {
         poll_reader();
         poll_reader();

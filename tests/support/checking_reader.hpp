@@ -262,10 +262,10 @@ class CheckingReader {
     const Update& update = epoch_->get_event(sequence).update;
     if (update.kind == UpdateKind::kFeedGap) return true;
     const InstrumentState state = epoch_->get_state(update.instrument_id, sequence);
-    // An added symbol that was undefined at its snapshot starts with the definition of a new instrument.
+    // An added symbol that no snapshot has found at this id starts with the definition of a new instrument.
     const std::string symbol(state.symbol.get_text());
-    if (awaited_symbols_.contains(symbol) && epoch_->find_state(symbol, sequence - 1).is_defined == 0 &&
-        has_started(symbol)) {
+    if (awaited_symbols_.contains(symbol) &&
+        epoch_->get_state(update.instrument_id, sequence - 1).symbol != state.symbol && has_started(symbol)) {
       awaited_symbols_.erase(symbol);
     }
     return state.is_defined != 0 && is_followed(state.symbol.get_text());

@@ -100,6 +100,8 @@ struct PollBatch {
   SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
   UserValueTable* user_values =
       nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
+  // A bit for each handle, or null for all. The state of a handle without its bit is undefined.
+  const std::uint64_t* followed_words = nullptr;
   std::uint32_t instrument_count = 0;
   // Indexes into `updates`.
   std::uint32_t applied_count = 0;    // The instruments' states include the updates below it.
