@@ -297,6 +297,8 @@ bool furlong_subscriber_unsubscribe(FurlongSubscriber* subscriber, const char* s
                                     FurlongError* error) FURLONG_NOEXCEPT;
 bool furlong_subscriber_unsubscribe_prefix(FurlongSubscriber* subscriber, const char* prefix,
                                            FurlongError* error) FURLONG_NOEXCEPT;
+// False from the last snapshot of the added symbols and prefixes on.
+bool furlong_subscriber_has_pending_additions(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Returns the number of subscribed symbols without a definition, and writes the handles of the first max_count.
 // `instruments` may be NULL if max_count is 0.
 size_t furlong_subscriber_get_undefined_instruments(const FurlongSubscriber* subscriber, FurlongInstrument* instruments,

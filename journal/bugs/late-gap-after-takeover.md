@@ -35,4 +35,8 @@ with the 980 ms, it passed 1 of 7 runs.
 | `LongTakeoverBacklog.LeavesABusyReaderLiveWithinHalfASecond` | One that is 70% busy misses P5's 500 ms |
 | `LongOutageBacklog.OfARestartedReceiverCostsABusyReaderNoGap` | A reader cannot tell its receiver's restart from an outage of the link, so the 980 ms apply |
 
+**Why they stay open.** A reader that is busy for a share *b* of its time needs *b* / (1 − *b*) times an outage to deliver its backlog. At 70% and 400 ms that is 930 ms, so no rule gives it both every
+update and P5's 500 ms; the first two tests each need the opposite choice to a test that passes. Only a second position would: the table would follow the writer, while callbacks get the backlog as past updates.
+That was not built, because a query in `on_update` would then see a later state than its update while the status is live. A program chooses with `replay_until_lapped`, `max_lag_ns` or `conflate`.
+
 The reader of `cluster/k6_failover_gives_unfaulted_reader_a_late_gap.py` is 70% busy, which is at this limit. The script had the gap in 6 of 11 runs at d20f522b, and in 3 of 6 at 81d5521. Its control passes.

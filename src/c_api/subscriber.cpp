@@ -248,6 +248,10 @@ bool furlong_subscriber_subscribe_prefix(FurlongSubscriber* subscriber, const ch
   });
 }
 
+bool furlong_subscriber_has_pending_additions(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.has_pending_additions();
+}
+
 bool furlong_subscriber_unsubscribe(FurlongSubscriber* subscriber, const char* symbol, FurlongError* error) noexcept {
   return remove_subscription(subscriber->instance, &Subscriber::unsubscribe, "symbol", symbol, error);
 }

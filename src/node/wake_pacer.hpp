@@ -16,8 +16,8 @@ namespace furlong {
 class WakePacer {
  public:
   static constexpr std::int64_t kMinIntervalNs = 200 * kMicrosecondNs;
-  // A wake-up costs about 10 us of CPU time, so all of them take about a quarter of a core.
-  static constexpr std::int64_t kIntervalPerReaderNs = 40 * kMicrosecondNs;
+  // A wake-up costs about 25 us of CPU time in a virtual machine, so all of them take a third of a core.
+  static constexpr std::int64_t kIntervalPerReaderNs = 75 * kMicrosecondNs;
   // Several times the longest default timeout of a reader, so that hardly a wake-up is added.
   static constexpr std::int64_t kMaxIntervalNs = 50 * kMillisecondNs;
   // Without sleepers, a wake-up only looks for new ones.

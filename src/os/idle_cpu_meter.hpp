@@ -5,7 +5,8 @@
 
 namespace furlong {
 
-// Measures the idle time of the CPUs that the calling thread may use. Time that a hypervisor took is not idle.
+// Measures the idle time of the CPUs that the calling thread may use. It subtracts the time that a hypervisor took,
+// because such a machine's idle CPUs are slow to wake.
 class IdleCpuMeter {
  public:
   // Since the previous call, from 0 to 1. Empty at the first call, and if /proc/stat cannot be read. The kernel counts
@@ -13,8 +14,8 @@ class IdleCpuMeter {
   [[nodiscard]] std::optional<double> measure_idle_fraction();
 
  private:
-  std::uint64_t idle_ticks_ = 0;
-  std::uint64_t total_ticks_ = 0;
+  std::int64_t idle_ticks_ = 0;
+  std::int64_t total_ticks_ = 0;
 };
 
 }  // namespace furlong

@@ -187,11 +187,13 @@ TEST_F(StreamTest, ChangesTheSubscription) {
   ASSERT_TRUE(furlong_subscriber_subscribe(subscriber_, "XOM", &instrument, nullptr));
   ASSERT_TRUE(furlong_subscriber_subscribe(subscriber_, "IPO", nullptr, nullptr));
   ASSERT_TRUE(furlong_subscriber_subscribe_prefix(subscriber_, "F", nullptr));
+  EXPECT_TRUE(furlong_subscriber_has_pending_additions(subscriber_));
   FurlongQuote quote{};
   poll_until([&] {
     furlong_subscriber_poll(subscriber_, nullptr);
     return furlong_subscriber_get_fresh_quote(subscriber_, instrument, &quote);
   });
+  EXPECT_FALSE(furlong_subscriber_has_pending_additions(subscriber_));
   EXPECT_TRUE(furlong_subscriber_get_fresh_quote(subscriber_, 4, &quote));
   EXPECT_EQ(furlong_subscriber_get_undefined_instruments(subscriber_, &instrument, 1), 1U);
   EXPECT_EQ(instrument, 3U);

@@ -316,8 +316,9 @@ def test_subscription_changes(publisher, tmp_path):
     poll_until_current(subscriber, publisher)
     assert (subscriber.subscribe("IBM"), subscriber.subscribe("IPO")) == (0, 1)
     subscriber.subscribe_prefix("B")
-    assert subscriber.get_poll_timeout_ns() == 0
+    assert subscriber.get_poll_timeout_ns() == 0 and subscriber.has_pending_additions()
     assert subscriber.read_batch(TIMEOUT_NS).event.changed_instruments == [0, 2]
+    assert not subscriber.has_pending_additions()
     assert (subscriber.get_fresh_quote(0).bid_price, subscriber.get_fresh_volume(2)) == (-5, 2**40)
     assert subscriber.get_undefined_symbols() == ["IPO"]
     assert subscriber.unsubscribe("IBM") and subscriber.unsubscribe_prefix("B") and not subscriber.unsubscribe("F")
