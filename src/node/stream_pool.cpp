@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <filesystem>
 #include <tuple>
 
 #include "node/relay_thread.hpp"
@@ -48,6 +49,7 @@ StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Ro
       throw std::runtime_error(fmt::format(R"(stream "{}": {})", config->cluster.stream, error.what()));
     }
   }
+  logged_unrouted_count_ = count_unrouted_datagrams();  // Those of streams that had not started yet.
 }
 
 void StreamPool::start_threads(ThreadGroup& group, Port control_port, const std::vector<int>& cpus,
@@ -108,6 +110,7 @@ void StreamPool::maintain_streams() {
   for (ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
     if (group->ports) group->ports->sockets.transport->follow_interfaces();
   }
+  remove_stream_files();
   log_unrouted_datagrams();
 }
 
@@ -138,18 +141,36 @@ void StreamPool::reload_streams() {
       if (has_role || stream.node) return false;
     }
     stream.node.reset();
-    remove_unused_stream_files(find_host(stream.config.cluster, host_.name).directory, name);
+    removed_streams_.insert(name);
     stream.placement.logger->info("stopped the stream, which this host does not take any more");
     return true;
   });
+  for (const Config* config : taken_configs) removed_streams_.erase(config->cluster.stream);
   for (const Config* config : configs) add_stream(*config);
 }
 
-void StreamPool::log_unrouted_datagrams() {
+void StreamPool::remove_stream_files() {
+  std::erase_if(removed_streams_, [this](const std::string& stream) {
+    try {
+      remove_unused_stream_files(host_.directory, stream);
+      return !std::filesystem::exists(get_stream_path(host_.directory, stream, ".segment"));
+    } catch (const std::runtime_error& error) {
+      get_logger()->warn("cannot remove the files of stream={}: {}", stream, error.what());
+      return true;
+    }
+  });
+}
+
+std::uint64_t StreamPool::count_unrouted_datagrams() const noexcept {
   std::uint64_t count = 0;
-  for (ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
+  for (const ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
     if (group->ports) count += group->ports->multiplexer.get_unrouted_count();
   }
+  return count;
+}
+
+void StreamPool::log_unrouted_datagrams() {
+  const std::uint64_t count = count_unrouted_datagrams();
   if (count == logged_unrouted_count_ || get_time_ns() < next_log_ns_) return;
   get_logger()->warn("dropped datagrams of a stream that this daemon does not serve: datagram_count={}", count);
   logged_unrouted_count_ = count;

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "config/config.hpp"
 #include "node/host_transport.hpp"
@@ -46,6 +47,8 @@ class StreamPool {
   void start_stream(Stream& stream);
   void restart_stream(Stream& stream);
   void reload_streams();
+  void remove_stream_files();
+  [[nodiscard]] std::uint64_t count_unrouted_datagrams() const noexcept;
   void log_unrouted_datagrams();
 
   ClusterConfig shared_config_;
@@ -57,7 +60,8 @@ class StreamPool {
   ThreadGroup relay_group_;
   std::uint64_t logged_unrouted_count_ = 0;
   std::int64_t next_log_ns_ = 0;
-  std::list<Stream> streams_;  // Last, so that they stop before their threads.
+  std::set<std::string> removed_streams_;  // Those whose segment a process still uses.
+  std::list<Stream> streams_;              // Last, so that they stop before their threads.
 };
 
 }  // namespace furlong

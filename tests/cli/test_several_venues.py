@@ -110,6 +110,8 @@ def test_reload_adds_and_removes_streams_without_disturbing_others(venues, trans
     first_receiver = venues.find_daemons("gamma", "receiver")["nyse"]
     tail = venues.start_tail("gamma", "--stream", "nyse")
     wait_for_output(tail, " fresh ")
+    removed_tail = venues.start_tail("gamma", "--stream", "iex")
+    wait_for_output(removed_tail, " fresh ")
 
     venues.edit_config('[[hosts]]\nname = "alpha"', make_stream_table(venues) + '[[hosts]]\nname = "alpha"')
     remove_stream(venues, "iex")
@@ -117,7 +119,9 @@ def test_reload_adds_and_removes_streams_without_disturbing_others(venues, trans
     for host in ("alpha", "gamma"):  # alpha had no receiver.
         wait_until(lambda: "bats" in venues.find_daemons(host, "receiver"), f"{host} receives the new stream")
         venues.wait_for_fresh_price(host, "bats")
-    wait_until(lambda: not (venues.directory / "gamma" / "furlong-iex.segment").exists(), "the segment is removed")
+    assert (venues.directory / "gamma" / "furlong-iex.segment").exists()
+    removed_tail.terminate()
+    wait_until(lambda: not list(venues.directory.glob("*/furlong-iex.segment")), "the segments are removed")
     metrics = fetch_text(f"http://127.0.0.3:{venues.base_port}/metrics")
     assert set(re.findall(r'stream="(\w+)"', metrics)) == {"nyse", "arca", "bats"}
 
