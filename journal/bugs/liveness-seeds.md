@@ -9,3 +9,4 @@
 | 4056474 | P7: the stream keeps a later snapshot | The standby with the earlier one is 20 ms late at a `max_age` of 20 ms |
 
 **Test.** Expected to fail: `Simulation/OpenSeeds.*`, with those of the seeds that still draw such a run.
+Seed 4056474 no longer reaches its bug, since changes to the mirror's senders and to unicast repairs moved its draws. That is no fix.

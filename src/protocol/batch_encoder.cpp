@@ -69,24 +69,26 @@ void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
   size_ += bytes.size();
 }
 
-DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                          const Range& ids, std::uint64_t base_sequence, std::uint64_t table_checksum,
-                                          const detail::UserValueTable& user_values) noexcept {
+DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, const EntrySpan& source, const Range& ids,
+                                          std::uint64_t base_sequence) noexcept {
+  const detail::UserValueTable no_values;
+  const detail::UserValueTable& user_values = source.user_values != nullptr ? *source.user_values : no_values;
+  const std::span<const InstrumentState> entries = source.entries;
   size_ = 0;
   has_open_datagram_ = false;
   ChunkHeader chunk{{.type = MessageType::kSnapshotChunk, .epoch = position.epoch}, position};
   chunk.base_sequence = base_sequence;
-  chunk.table_checksum = table_checksum;
   const auto end_id = static_cast<std::uint32_t>(ids.end);
   for (auto instrument_id = static_cast<std::uint32_t>(ids.begin); instrument_id < end_id && size_ < buffer_.size();) {
     const std::size_t chunk_offset = std::exchange(size_, size_ + kFixedSize<ChunkHeader>);
     chunk.first_instrument_id = instrument_id;
     for (StateCodec codec; instrument_id < end_id; ++instrument_id) {
-      if (instrument_id >= entries.size() || entries[instrument_id].sequence < base_sequence) continue;
-      const std::uint16_t user_kinds = entries[instrument_id].user_kinds;
+      const std::size_t row = instrument_id - source.first_index;
+      if (row >= entries.size() || entries[row].sequence < base_sequence) continue;
+      const std::uint16_t user_kinds = entries[row].user_kinds;
       std::array<std::byte, kMaxEncodedStateSize> entry_bytes{};
       const std::uint32_t relative_id = instrument_id - chunk.first_instrument_id;
-      const std::size_t entry_size = codec.encode_state(relative_id, entries[instrument_id], entry_bytes);
+      const std::size_t entry_size = codec.encode_state(relative_id, entries[row], entry_bytes);
       const std::size_t free_size = chunk_offset + datagram_size_ - size_;
       if (relative_id > kMaxRelativeId || free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
         std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, std::byte{});
@@ -94,11 +96,16 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, std::s
       }
       append_bytes(std::span(entry_bytes).first(entry_size));
       detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
-        const UserValue value = user_values.get_value(instrument_id, kind_index);
+        const UserValue value = user_values.get_value(row, kind_index);
         append_bytes(std::as_bytes(std::span(&value, 1)));
       });
     }
     chunk.end_instrument_id = instrument_id;
+    if (base_sequence != 0) {
+      const std::size_t first_row = chunk.first_instrument_id - source.first_index;
+      const std::size_t end_row = std::min<std::size_t>(instrument_id - source.first_index, entries.size());
+      chunk.checksum = compute_entries_checksum(entries.first(end_row).subspan(first_row), user_values, first_row);
+    }
     const std::span<std::byte> datagram = std::span(buffer_).first(size_).subspan(chunk_offset);
     write_unaligned(datagram, 0, encode_fixed_part(chunk));
     envelope_writer_.seal_datagram(datagram, kFixedSize<ChunkHeader>);

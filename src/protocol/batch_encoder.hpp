@@ -34,10 +34,8 @@ class BatchEncoder {
   [[nodiscard]] DatagramBatch finish_data() noexcept;
 
   // Settles as many of `ids` as fit, from the first on, with the entries whose sequence is at least base_sequence.
-  [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, std::span<const InstrumentState> entries,
-                                            const Range& ids, std::uint64_t base_sequence = 0,
-                                            std::uint64_t table_checksum = 0,
-                                            const detail::UserValueTable& user_values = {}) noexcept;
+  [[nodiscard]] DatagramBatch encode_chunks(const StreamPosition& position, const EntrySpan& source, const Range& ids,
+                                            std::uint64_t base_sequence = 0) noexcept;
 
   // A batch holds this many compact rows of any values, and half as many extended ones.
   [[nodiscard]] std::size_t get_max_update_count() const noexcept;

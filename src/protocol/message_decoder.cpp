@@ -219,11 +219,13 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
       position.feed_gap.sequence >= position.next_sequence ||
       !check_instrument_id(std::max<std::uint64_t>(position.instrument_count, 1) - 1) ||
       position.former_symbol_count > get_max_former_symbols(config_.max_instruments) ||
-      get_chunk_range(datagram).is_empty() || get_chunk_range(datagram).end > get_entry_range(position).end) {
+      get_chunk_range(datagram).is_empty() ||
+      get_chunk_range(datagram).end > get_index_range(position, chunk.first_instrument_id).end) {
     return false;
   }
   // Ids ascend, and without a base none is left out.
-  const std::uint64_t end_id = std::min<std::uint64_t>(chunk.end_instrument_id, position.get_entry_count());
+  const std::uint64_t end_id =
+      chunk.first_instrument_id == 0 && position.instrument_count == 0 ? 0 : chunk.end_instrument_id;
   std::uint64_t next_id = chunk.first_instrument_id;
   bool is_valid = true;
   const bool is_whole =

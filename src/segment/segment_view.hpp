@@ -52,6 +52,7 @@ class SegmentView : public SegmentLayout, public RingView, public TableView {
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
   //   void on_former_symbol(const FormerSymbol&);   optional
+  //   std::uint64_t get_first_former_index();   optional: the former symbols before it are skipped
   //   kAppliesSymbolMoves;   optional: on_update ends the entry that a moved symbol has left
   template <typename Sink>
   [[nodiscard]] std::optional<StreamState> copy_table(Sink& sink) const noexcept;
@@ -59,13 +60,14 @@ class SegmentView : public SegmentLayout, public RingView, public TableView {
  protected:
   static constexpr std::uint64_t kPrefetchDistance = 48;  // In slots or entries.
 
-  // Visits the former symbols that updates below state.next_sequence added. Only the generation guards them. False if
-  // the list is damaged.
+  // Visits the former symbols from first_index on that updates below state.next_sequence added. Only the generation
+  // guards them. False if the list is damaged.
   template <typename Visit>
-  [[nodiscard]] bool visit_former_symbols(const StreamState& state, Visit visit) const noexcept {
+  [[nodiscard]] bool visit_former_symbols(const StreamState& state, Visit visit,
+                                          std::uint64_t first_index = 0) const noexcept {
     const std::uint64_t count = peek_payload(header_->former_symbol_count);
     if (count > get_max_former_symbols(geometry_.max_instruments)) return false;
-    for (std::uint64_t index = 0; index < count; ++index) {
+    for (std::uint64_t index = first_index; index < count; ++index) {
       const Checksummed<FormerSymbol> former = peek_payload(get_former_symbol(index));
       if (!former.is_intact(index)) return false;
       if (former.value.sequence < state.next_sequence) visit(former.value);
@@ -118,7 +120,10 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
     return record.update.instrument_id < geometry_.max_instruments && sink.on_update(record, state->feed_gap);
   });
   if constexpr (requires { sink.on_former_symbol(FormerSymbol{}); }) {
-    if (!visit_former_symbols(*state, [&](const FormerSymbol& former) { sink.on_former_symbol(former); }))
+    std::uint64_t first_index = 0;
+    if constexpr (requires { sink.get_first_former_index(); }) first_index = sink.get_first_former_index();
+    if (!visit_former_symbols(
+            *state, [&](const FormerSymbol& former) { sink.on_former_symbol(former); }, first_index))
       return std::nullopt;
   }
   if (highest_sequence >= state->next_sequence) return std::nullopt;  // The cursor is damaged.

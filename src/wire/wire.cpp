@@ -4,12 +4,12 @@
 
 namespace furlong {
 
-std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
-                                     const detail::UserValueTable& user_values) noexcept {
+std::uint64_t compute_entries_checksum(std::span<const InstrumentState> entries,
+                                       const detail::UserValueTable& user_values, std::size_t first_row) noexcept {
   std::uint64_t checksum = hash_bytes(std::as_bytes(entries));
   for (std::size_t index = 0; index < entries.size() && user_values.get_kind_count() != 0; ++index) {
     detail::visit_user_kinds(entries[index].user_kinds, [&](std::uint32_t kind_index) {
-      const UserValue value = user_values.get_value(index, kind_index);
+      const UserValue value = user_values.get_value(first_row + index, kind_index);
       checksum = XXH3_64bits_withSeed(&value, sizeof(value), checksum);
     });
   }

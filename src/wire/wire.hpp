@@ -49,31 +49,40 @@ struct DataHeader {
   return header.base.origin_time_ns + SenderDelay::from_flags(header.feed_flags).get_min_ns();
 }
 
-// kSnapshotChunk. It settles the ids [first_instrument_id, end_instrument_id). Of those, the entries whose sequence is
-// at least base_sequence follow, encoded by a StateCodec. A host has the others already if its own table is a state of
-// the same epoch and has reached base_sequence. Each entry is followed by a UserValue for each bit of its user_kinds.
-// Zeros fill any unused end of a chunk.
+// kSnapshotChunk. It settles the indexes [first_instrument_id, end_instrument_id) at `position`. Of those, the entries
+// whose sequence is at least base_sequence follow, encoded by a StateCodec. A host has the others already if its own
+// table is a state of the same epoch and has reached base_sequence. Each entry is followed by a UserValue for each bit
+// of its user_kinds. Zeros fill any unused end of a chunk.
 struct ChunkHeader {
   WireHeader header;
   StreamPosition position;
   std::uint32_t first_instrument_id = 0;
   std::uint32_t end_instrument_id = 0;
   std::uint64_t base_sequence = 0;
-  std::uint64_t table_checksum = 0;  // Of all entries, for a host that combines the chunks with other entries.
+  std::uint64_t checksum = 0;  // With a base_sequence: of the entries that it settles, the omitted ones included.
 
   static auto tie_fields(auto& chunk) noexcept {
     static_assert(sizeof(StreamPosition) == 120, "append each new field to this list");
     auto& state = chunk.position;
     return std::tie(chunk.header, chunk.first_instrument_id, chunk.end_instrument_id, chunk.base_sequence,
-                    chunk.table_checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
+                    chunk.checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
                     state.feed_session_id, state.feed_sequence_offset, state.feed_gap.sequence, state.instrument_count,
                     state.former_symbol_count, state.coverage.lacks_snapshot, state.coverage.complete_from,
                     state.partial_feed_sequence, state.partial_update_count, state.open_event_sequence);
   }
 };
 
-[[nodiscard]] std::uint64_t compute_table_checksum(std::span<const InstrumentState> entries,
-                                                   const detail::UserValueTable& user_values = {}) noexcept;
+// first_row is that of the first entry in user_values.
+[[nodiscard]] std::uint64_t compute_entries_checksum(std::span<const InstrumentState> entries,
+                                                     const detail::UserValueTable& user_values,
+                                                     std::size_t first_row = 0) noexcept;
+
+// Consecutive entries of a snapshot.
+struct EntrySpan {
+  std::uint64_t first_index = 0;
+  std::span<const InstrumentState> entries;
+  const detail::UserValueTable* user_values = nullptr;  // By index in `entries`. Optional.
+};
 
 // The table that a host already has: the state of `epoch` before next_sequence.
 struct TableVersion {
@@ -85,9 +94,14 @@ struct TableVersion {
   }
 };
 
-// The ids that a snapshot's chunks settle. An empty table has one, so that it has a chunk.
-[[nodiscard]] inline Range get_entry_range(const StreamPosition& position) noexcept {
-  return {0, std::max<std::uint64_t>(position.get_entry_count(), 1)};
+// An entry's index does not change while the table grows: it is an instrument's id, or this plus the number of a former
+// symbol.
+inline constexpr std::uint64_t kFirstFormerIndex = std::uint64_t{1} << 31U;
+
+// The instruments or the former symbols, whichever `index` is of. An empty table has one id, so that it has a chunk.
+[[nodiscard]] inline Range get_index_range(const StreamPosition& position, std::uint64_t index) noexcept {
+  return index < kFirstFormerIndex ? Range{0, std::max<std::uint64_t>(position.instrument_count, 1)}
+                                   : Range{kFirstFormerIndex, kFirstFormerIndex + position.former_symbol_count};
 }
 
 // kWitness: a standby asks a receiver how far the stream has advanced there.
@@ -122,7 +136,7 @@ enum class StatusReason : std::uint8_t {
   kAnnouncement,
   kProbeReply,
   kUnverified,         // The request lacked the cookie that this message carries.
-  kPending,            // The server lacks the data, or is building a snapshot of snapshot_entry_count entries.
+  kPending,            // The server lacks the data.
   kRepairUnavailable,  // The requested update at unavailable_sequence is gone.
   kQueued,             // The requested snapshot chunks wait for the server's byte budget.
 };
@@ -151,23 +165,22 @@ struct StatusMessage {
   std::int64_t bound_age_ns = 0;
   StatusReason reason = StatusReason::kAnnouncement;
   std::uint8_t is_fresh = 0;  // In a witness's answer: 1 if its newest origin time is within max_age.
-  std::uint16_t padding = 0;
-  std::uint32_t snapshot_entry_count = 0;
+  std::array<std::uint8_t, 6> padding{};
 
   static auto tie_fields(auto& status) noexcept {
     static_assert(sizeof(StatusMessage) == 368, "append each new field to this list");
     auto& [first, second, third, fourth] = status.epoch_start.continuations;
     return std::tie(
-        status.header, status.route, status.reason, status.is_fresh, status.padding, status.snapshot_entry_count,
-        status.flags, status.cookie, status.unavailable_sequence, status.nonce, status.probe_time_ns,
-        status.publisher_time_ns, status.bound_age_ns, status.highest_epoch, status.highest_generation,
-        status.feed_generation, status.next_sequence, status.origin_time_ns, status.feed_position.session_id,
-        status.feed_position.next_sequence, status.feed_position.partial_update_count, status.coverage.lacks_snapshot,
-        status.coverage.complete_from, status.feed_mark.feed_time_ns, status.feed_mark.next_sequence,
-        status.feed_mark.is_trailing, status.feed_mark.is_late, status.feed_mark.has_stated_loss, first.previous_epoch,
-        first.first_sequence, second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence,
-        fourth.previous_epoch, fourth.first_sequence, status.epoch_start.times.first_origin_time_ns,
-        status.epoch_start.times.clock_shift_ns, status.epoch_start.feed_generation);
+        status.header, status.route, status.reason, status.is_fresh, status.padding, status.flags, status.cookie,
+        status.unavailable_sequence, status.nonce, status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns,
+        status.highest_epoch, status.highest_generation, status.feed_generation, status.next_sequence,
+        status.origin_time_ns, status.feed_position.session_id, status.feed_position.next_sequence,
+        status.feed_position.partial_update_count, status.coverage.lacks_snapshot, status.coverage.complete_from,
+        status.feed_mark.feed_time_ns, status.feed_mark.next_sequence, status.feed_mark.is_trailing,
+        status.feed_mark.is_late, status.feed_mark.has_stated_loss, first.previous_epoch, first.first_sequence,
+        second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence, fourth.previous_epoch,
+        fourth.first_sequence, status.epoch_start.times.first_origin_time_ns, status.epoch_start.times.clock_shift_ns,
+        status.epoch_start.feed_generation);
   }
 };
 
@@ -175,33 +188,33 @@ struct StatusMessage {
 struct Refusal {
   StatusReason reason = StatusReason::kPending;
   std::uint64_t unavailable_sequence = 0;
-  std::uint32_t snapshot_entry_count = 0;
 
   void write_to(StatusMessage& status) const noexcept {
     status.reason = reason;
     status.unavailable_sequence = unavailable_sequence;
-    status.snapshot_entry_count = snapshot_entry_count;
   }
 };
 
-// kRepairRequest names sequences, and kSnapshotRequest instrument ids.
+// kRepairRequest names sequences, and kSnapshotRequest the indexes of entries.
 struct RequestMessage {
   static constexpr std::uint32_t kMaxRangeCount = 25;  // It fits the smallest MTU.
 
   WireHeader header;
   Route route;
   std::uint64_t cookie = 0;
-  std::uint64_t snapshot_sequence = 0;  // The next_sequence of the latest snapshot of this transfer, or 0.
-  std::uint64_t minimum_sequence = 0;   // The lowest next_sequence of a snapshot that the host can use.
-  TableVersion base;                    // For a snapshot.
-  std::int64_t linger_ns = 0;           // With an attempt above 0: a multicast this recent answers the request.
-  std::uint32_t attempt = 0;            // 0 unless an earlier request for these ranges timed out.
+  std::uint64_t minimum_sequence = 0;  // The lowest next_sequence of a snapshot that the host can use.
+  TableVersion base;                   // For a snapshot.
+  // With multicast and an attempt above 0, a multicast this recent answers the request. With unicast, the host asks
+  // another server after this time.
+  std::int64_t linger_ns = 0;
+  // 0 unless an earlier request for these ranges failed. With unicast, the server otherwise waits for updates it lacks.
+  std::uint32_t attempt = 0;
   std::uint32_t range_count = 0;
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
 static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
-static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 536);
+static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 528);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 
 // A pseudorandom value for each (seed, index).

@@ -91,7 +91,7 @@ class DatagramBuilder {
   void append_chunk() {
     StreamPosition position{header_.epoch, read_sequence(), read_time_ns(), 1};
     position.instrument_count = input_.read_below(kFuzzMaxInstruments / 2);
-    const std::uint64_t count = get_entry_range(position).end;
+    const std::uint64_t count = get_index_range(position, 0).end;
     const auto begin = static_cast<std::uint32_t>(input_.read_one_in(2) ? input_.read_below(count) : 0);
     const auto end = static_cast<std::uint32_t>(std::min<std::uint64_t>(count, begin + 4));
     append_fixed_part(ChunkHeader{header_, position, begin, end, input_.read_one_in(4) ? read_sequence() : 0});
@@ -128,7 +128,6 @@ class DatagramBuilder {
   void append_request() {
     RequestMessage request{.header = header_,
                            .cookie = read_cookie(),
-                           .snapshot_sequence = input_.read_one_in(2) ? read_sequence() : 0,
                            .minimum_sequence = read_sequence(),
                            .attempt = input_.read_below(2),
                            .range_count = 1 + input_.read_below(3)};

@@ -28,6 +28,7 @@ std::vector<Source> read_sources(FuzzInput& input) {
     const std::span entries = table.get_entries();
     source = {table.get_position(), {entries.begin(), entries.end()}};
     source.position.epoch = epoch;
+    source.position.former_symbol_count = 0;
   }
   return sources;
 }
@@ -59,12 +60,11 @@ bool run_snapshot_input(FuzzInput input) {
   bool is_patched = false;  // With a right checksum, so the content can be anything, but nothing may crash.
   while (!input.is_exhausted()) {
     const Source& source = sources[input.read_below(sources.size())];
-    const std::uint64_t end = get_entry_range(source.position).end;
+    const std::uint64_t end = get_index_range(source.position, 0).end;
     const std::uint64_t begin = input.read_below(end);
     const Range ids{begin, begin + 1 + input.read_below(end - begin)};
     const std::uint64_t base_sequence = input.read_one_in(3) ? input.read_below(source.position.next_sequence) : 0;
-    const DatagramBatch batch = encoder.encode_chunks(source.position, source.entries, ids, base_sequence,
-                                                      compute_table_checksum(source.entries));
+    const DatagramBatch batch = encoder.encode_chunks(source.position, {0, source.entries}, ids, base_sequence);
     std::vector<std::byte> bytes(batch.bytes.begin(), batch.bytes.end());
     while (input.read_one_in(32)) {
       const std::span datagram = std::span(bytes).first(std::min(batch.datagram_size, bytes.size()));

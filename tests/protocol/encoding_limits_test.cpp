@@ -35,10 +35,10 @@ TEST_F(EncodingLimits, RepairThatStartsWithAnUnknownOriginTimeCanBeServedAgain) 
   EXPECT_EQ(counters_[Counter::kDatagramsMalformed].get(), 0U);
 }
 
-TEST_F(EncodingLimits, SnapshotHasMoreEntriesThanAnIdOf24BitsCounts) {
+TEST_F(EncodingLimits, SnapshotHasIndexesThatExceed24Bits) {
   const StreamPosition position{
       .epoch = {1, 1}, .next_sequence = 10, .instrument_count = kMaxInstrumentLimit, .former_symbol_count = 5};
-  const std::uint64_t entry_count = position.get_entry_count();
+  const std::uint64_t entry_count = position.instrument_count;
   // Pages that are only read take no memory.
   const std::size_t size_bytes = entry_count * sizeof(InstrumentState);
   void* const address =
@@ -46,9 +46,10 @@ TEST_F(EncodingLimits, SnapshotHasMoreEntriesThanAnIdOf24BitsCounts) {
   ASSERT_NE(address, MAP_FAILED);
   const std::span entries(static_cast<InstrumentState*>(address), entry_count);
   entries.front().sequence = entries.back().sequence = 9;
-  const auto transfer_changed_ids = [&](std::uint64_t first_id, std::uint64_t base_sequence) {
+  const auto transfer_changed_ids = [&](const EntrySpan& part, std::uint64_t base_sequence) {
     std::vector<std::uint64_t> ids;
-    const DatagramBatch batch = encoder_.encode_chunks(position, entries, {first_id, entry_count}, base_sequence);
+    const DatagramBatch batch = encoder_.encode_chunks(
+        position, part, {part.first_index, part.first_index + part.entries.size()}, base_sequence);
     decoder_.visit_messages(batch, source_, [&](const Message& message) {
       visit_entries(message.bytes, [&](std::uint32_t id, const InstrumentState& entry, auto /*value_bytes*/) {
         if (entry.sequence != 0) ids.push_back(id);
@@ -56,8 +57,9 @@ TEST_F(EncodingLimits, SnapshotHasMoreEntriesThanAnIdOf24BitsCounts) {
     });
     return ids;
   };
-  EXPECT_EQ(transfer_changed_ids(entry_count - 10, 0), std::vector{entry_count - 1});
-  EXPECT_EQ(transfer_changed_ids(0, 9), (std::vector<std::uint64_t>{0, entry_count - 1}));
+  EXPECT_EQ(transfer_changed_ids({entry_count - 10, entries.last(10)}, 0), std::vector{entry_count - 1});
+  EXPECT_EQ(transfer_changed_ids({kFirstFormerIndex, entries.last(5)}, 0), std::vector{kFirstFormerIndex + 4});
+  EXPECT_EQ(transfer_changed_ids({0, entries}, 9), (std::vector<std::uint64_t>{0, entry_count - 1}));
   munmap(address, size_bytes);
 }
 

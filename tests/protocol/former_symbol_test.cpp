@@ -2,10 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/batch_encoder.hpp"
 #include "protocol/receiver/snapshot_assembler.hpp"
 #include "protocol/state_table.hpp"
 #include "segment/invalid_update.hpp"
+#include "support/snapshot_chunks.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
@@ -45,18 +45,19 @@ class FormerSymbols : public testing::TestWithParam<Transfer> {
     ASSERT_TRUE(table.copy_from(*writer_));
     const StreamPosition position = table.get_position();
     const std::span entries = table.make_snapshot_entries();
-    if (GetParam() != Transfer::kPartialSnapshot) writer_->install({}, {}, {}, 0);
-    if (GetParam() == Transfer::kCopy) return writer_->install(position, entries, {}, 0);
-    BatchEncoder encoder({.stream = "test", .max_instruments = kIdCount});
-    SnapshotAssembler assembler(*writer_);
-    if (GetParam() == Transfer::kPartialSnapshot) assembler.set_base({position.epoch, position.next_sequence});
-    for (std::uint64_t index = 0; index < get_entry_range(position).end; ++index) {
-      const DatagramBatch chunk = encoder.encode_chunks(
-          position, entries, {index, index + 1}, assembler.get_base().next_sequence, compute_table_checksum(entries));
-      ASSERT_TRUE(assembler.add_chunk({.bytes = chunk.bytes}, 0));
+    const bool is_partial = GetParam() == Transfer::kPartialSnapshot;
+    std::vector<std::vector<std::byte>> chunks;
+    for (const Range& indexes : {get_index_range(position, 0), get_index_range(position, kFirstFormerIndex)}) {
+      for (std::uint64_t index = indexes.begin; index < indexes.end; ++index)
+        chunks.push_back(encode_chunk(*writer_, {index, index + 1}, is_partial ? position.next_sequence : 0));
     }
-    ASSERT_TRUE(assembler.is_complete() && assembler.verify());
-    writer_->install(position, assembler.get_entries(), {}, 0);
+    if (!is_partial) writer_->install({}, {}, {}, 0);
+    if (GetParam() == Transfer::kCopy) return writer_->install(position, entries, {}, 0);
+    SnapshotAssembler assembler(*writer_);
+    if (is_partial) assembler.set_base({position.epoch, position.next_sequence});
+    for (const std::vector<std::byte>& chunk : chunks) ASSERT_TRUE(assembler.add_chunk({.bytes = chunk}, 0));
+    ASSERT_TRUE(assembler.is_complete());
+    writer_->install(assembler.get_position().value_or(StreamPosition{}), assembler.make_entries(), {}, 0);
   }
 
  private:

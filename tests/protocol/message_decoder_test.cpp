@@ -30,8 +30,8 @@ class MessageDecoderTest : public testing::Test, public DatagramSink {
       send({}, encoder.finish_data());
     } else if (type == kSnapshotChunk) {
       const InstrumentState entry{.sequence = 4, .is_defined = 1};
-      send({}, encoder.encode_chunks({.epoch = header.epoch, .next_sequence = 5, .instrument_count = 1}, {&entry, 1},
-                                     {0, 1}));
+      send({}, encoder.encode_chunks({.epoch = header.epoch, .next_sequence = 5, .instrument_count = 1},
+                                     {0, {&entry, 1}}, {0, 1}));
     } else if (type == kProbe) {
       context.send_message(destination_index, Port::kWriter, ProbeMessage{.header = header, .nonce = 7});
     } else if (type == kStatus) {

@@ -205,15 +205,6 @@ TEST_F(ReceiverTest, WritesALongHeldRunInPartsAndRequestsNoneOfIt) {
   EXPECT_FALSE(receiver.is_recovering());
 }
 
-TEST_F(ReceiverTest, WaitsForAnAnnouncedSnapshotBuildBeforeItFailsOver) {
-  poll_until(kMillisecondNs);
-  receive_status({.reason = StatusReason::kPending, .snapshot_entry_count = config.max_instruments}, poll_time_ns);
-  poll_until(30 * kMillisecondNs);
-  EXPECT_EQ(counters[Counter::kSnapshotRequestsSent].get(), 1U);
-  poll_until(42 * kMillisecondNs);
-  EXPECT_EQ(counters[Counter::kServerFailovers].get(), 1U);
-}
-
 TEST_F(ReceiverTest, StatusThatOvertakesWaitingLiveDataIsNoLoss) {
   synchronize();
   receiver.on_live_socket_drained(kSecondNs);

@@ -1,4 +1,4 @@
-#include "protocol/receiver/requester.hpp"
+#include "protocol/receiver/multicast_requester.hpp"
 
 #include <gtest/gtest.h>
 
@@ -18,13 +18,17 @@ class RequesterTest : public testing::Test, public DatagramSink {
   HostContext context{config, 1, *this, counters, 1};
   ServerDirectory servers{context};
   QueueDelayEstimator queue_delay{config.clock_drift_ppm};
-  Requester requester{context, servers, queue_delay};
+  MulticastRequester requester{context, servers, queue_delay};
   std::vector<Range> requested_ranges;
 };
 
 TEST_F(RequesterTest, RequestsUpdatesAgainThatWereDroppedAfterTheirRepair) {
   RangeSet held(16);
-  const auto poll_at = [&](std::int64_t now_ns) { requester.poll_repairs({1, 1}, held, {10, 30}, true, now_ns); };
+  const auto poll_at = [&](std::int64_t now_ns) {
+    Transfer transfer{
+        {{.type = MessageType::kRepairRequest, .epoch = {1, 1}}}, held, {10, 30}, kTypicalPackedUpdateSize};
+    requester.poll(transfer, now_ns);
+  };
   poll_at(0);
   held.add({10, 30});
   poll_at(kMillisecondNs);

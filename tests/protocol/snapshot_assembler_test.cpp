@@ -1,14 +1,15 @@
-// A transfer that continues from later snapshots, while every kind of update changes the table.
+// A transfer whose chunks are of different positions, while every kind of update changes the table.
 
 #include "protocol/receiver/snapshot_assembler.hpp"
 
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <map>
 #include <random>
 
-#include "protocol/batch_encoder.hpp"
 #include "protocol/state_table.hpp"
+#include "support/snapshot_chunks.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong::test_support {
@@ -62,19 +63,21 @@ class ContinuedSnapshot : public testing::TestWithParam<bool> {
     }
   }
 
-  std::vector<std::byte> encode_chunk(const SnapshotAssembler& assembler) {
+  std::vector<std::byte> draw_chunk(const SnapshotAssembler& assembler) {
     EXPECT_TRUE(table_.copy_from(publisher_));
-    const std::span entries = table_.make_snapshot_entries();
-    const Range all_ids = get_entry_range(table_.get_position());
-    Range ids = assembler.get_received().find_first_hole({draw_below(all_ids.end), all_ids.end});
-    if (ids.is_empty()) ids = assembler.get_received().find_first_hole(all_ids);
-    if (ids.is_empty()) ids = all_ids;
+    const StreamPosition& position = table_.get_position();
+    checksums_[position.next_sequence] =
+        compute_entries_checksum(table_.make_snapshot_entries(), table_.get_user_values());
+    // Another host may have asked for it.
+    const Range expected = assembler.get_position() && !assembler.has_all_entries() && draw_below(4) != 0
+                               ? assembler.get_expected()
+                               : get_index_range(position, 0);
+    Range ids =
+        assembler.get_received().find_first_hole({expected.begin + draw_below(expected.get_size()), expected.end});
+    if (ids.is_empty()) ids = assembler.get_received().find_first_hole(expected);
+    if (ids.is_empty()) ids = expected;
     ids.end = std::min(ids.end, ids.begin + 1 + draw_below(6));
-    const detail::UserValueTable& values = table_.get_user_values();
-    const DatagramBatch batch =
-        encoder_.encode_chunks(table_.get_position(), entries, ids, assembler.get_base().next_sequence,
-                               compute_table_checksum(entries, values), values);
-    return {batch.bytes.begin(), batch.bytes.end()};
+    return encode_chunk(publisher_, ids, assembler.get_base().next_sequence);
   }
 
   void check_transfer(std::uint64_t seed) {
@@ -91,7 +94,7 @@ class ContinuedSnapshot : public testing::TestWithParam<bool> {
     std::deque<std::vector<std::byte>> chunks;  // In flight, and reordered.
     for (int step = 0; step < 5000 && !assembler.is_complete(); ++step) {
       publish_updates(draw_below(16));
-      if (chunks.size() < 2) chunks.insert(chunks.begin() + draw_below(chunks.size() + 1), encode_chunk(assembler));
+      if (chunks.size() < 2) chunks.insert(chunks.begin() + draw_below(chunks.size() + 1), draw_chunk(assembler));
       if (draw_below(3) != 0) {
         assembler.add_chunk({.bytes = chunks.back()}, 0);
         chunks.pop_back();
@@ -100,7 +103,8 @@ class ContinuedSnapshot : public testing::TestWithParam<bool> {
       assembler.apply_updates(window_, next_sequence - std::min<std::uint64_t>(next_sequence, draw_below(100)));
     }
     ASSERT_TRUE(assembler.is_complete());
-    ASSERT_TRUE(assembler.verify());
+    ASSERT_EQ(compute_entries_checksum(assembler.make_entries(), assembler.get_user_values()),
+              checksums_.at(assembler.get_next_sequence()));
   }
 
  private:
@@ -111,10 +115,10 @@ class ContinuedSnapshot : public testing::TestWithParam<bool> {
   SegmentWriter host_{host_segment_.get_bytes()};
   StateTable table_{kIdCount, kUserKindCount};
   ReorderWindow window_{1024};
-  BatchEncoder encoder_{{.stream = "test", .max_instruments = kIdCount, .user_kind_count = kUserKindCount}};
+  std::map<std::uint64_t, std::uint64_t> checksums_;  // Of the whole table, by its next sequence.
 };
 
-TEST_P(ContinuedSnapshot, HasTheChecksumOfTheLatestSnapshot) {
+TEST_P(ContinuedSnapshot, EqualsThePublishersTableAtItsPosition) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) ASSERT_NO_FATAL_FAILURE(check_transfer(seed)) << "seed=" << seed;
 }
 

@@ -128,13 +128,13 @@ TEST(DeltaSnapshot, TableThatIsNotWhatItsLineageClaimsIsRefused) {
   assembler.set_base({writer.get_state().epoch, writer.get_state().next_sequence});
   for (const std::uint64_t trade_size : {100, 200}) {
     const StateTable table = make_table(trade_size);
-    const DatagramBatch chunk =
-        encoder.encode_chunks(table.get_position(), table.get_entries(), {0, 1}, assembler.get_base().next_sequence,
-                              compute_table_checksum(table.get_entries()));
+    const DatagramBatch chunk = encoder.encode_chunks(table.get_position(), {0, table.get_entries()}, {0, 1},
+                                                      assembler.get_base().next_sequence);
     ASSERT_EQ(chunk.bytes.size(), kFixedSize<ChunkHeader>);
     assembler.reset();
-    ASSERT_TRUE(assembler.add_chunk({.bytes = chunk.bytes}, 0) && assembler.is_complete());
-    EXPECT_EQ(assembler.verify(), trade_size == 100);
+    EXPECT_EQ(assembler.add_chunk({.bytes = chunk.bytes}, 0), trade_size == 100);
+    EXPECT_EQ(assembler.is_complete(), trade_size == 100);
+    EXPECT_EQ(assembler.is_refuted(), trade_size != 100);
   }
   EXPECT_EQ(assembler.get_base().next_sequence, 0U);
 }

@@ -14,7 +14,7 @@ TEST_P(OpenSeeds, KeepEveryPromise) {
   test_support::expect_failure("liveness-seeds", [&] { EXPECT_EQ(outcome.violation, ""); });
 }
 
-INSTANTIATE_TEST_SUITE_P(Simulation, OpenSeeds, testing::Values(4047522, 4049502, 4056474));
+INSTANTIATE_TEST_SUITE_P(Simulation, OpenSeeds, testing::Values(4047522, 4049502));
 
 }  // namespace
 }  // namespace furlong::simulation

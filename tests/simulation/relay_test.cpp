@@ -197,9 +197,13 @@ TEST_F(RotationFixture, TakeoverAfterALongSilenceCausesNoRepairOfItsBacklog) {
   world_.run_for(100 * kMillisecondNs);
   world_.hosts[kPrimary]->crash_writer(world_.now_ns + 200 * kMillisecondNs);
   world_.run_for(80 * kMillisecondNs);
-  const std::uint64_t missed_count = get_total(Counter::kUpdatesMissed);
+  // The primary does miss what is published until its restart.
+  const auto count_missed = [&] {
+    return get_total(Counter::kUpdatesMissed) - get_count(kPrimary, Counter::kUpdatesMissed);
+  };
+  const std::uint64_t missed_count = count_missed();
   EXPECT_LT(wait_until_settled(get_successor(first_epoch_)), 500 * kMillisecondNs);
-  EXPECT_EQ(get_total(Counter::kUpdatesMissed), missed_count);
+  EXPECT_EQ(count_missed(), missed_count);
 }
 
 }  // namespace

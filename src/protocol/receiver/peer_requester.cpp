@@ -14,12 +14,16 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
 // Without any progress, a timeout is a quarter of the time since the last, up to this.
 constexpr std::int64_t kMaxBackoffNs = 25 * kMillisecondNs;
+// About this many hosts share the total budget of a server.
+constexpr std::uint64_t kHostsPerServer = 8;
+// One send takes at most 5 ms of a budget, or one datagram.
+constexpr std::int64_t kMaxSendIntervalNs = kHostsPerServer * 5 * kMillisecondNs;
 // A peer that lacked a block is not asked again for this many timeouts.
 constexpr std::int64_t kBehindTimeoutCount = 2;
 
 }  // namespace
 
-PeerRequester::PeerRequester(const HostContext& context, const ServerDirectory& servers,
+PeerRequester::PeerRequester(const HostContext& context, ServerDirectory& servers,
                              const QueueDelayEstimator& queue_delay)
     : context_(context),
       servers_(servers),
@@ -31,11 +35,10 @@ PeerRequester::PeerRequester(const HostContext& context, const ServerDirectory& 
   requests_.reserve(kMaxOutstandingCount);
 }
 
-void PeerRequester::finish_transfer() noexcept {
+void PeerRequester::reset() noexcept {
   for (const Request& request : requests_) sources_.remove_outstanding(request.host_index, request.size);
   requests_.clear();
   upstream_.clear();
-  window_.remove_limit();
   outstanding_size_ = 0;
   last_progress_ns_.reset();
   has_live_loss_ = false;
@@ -50,7 +53,13 @@ std::int64_t PeerRequester::get_timeout_ns(std::uint64_t size, std::int64_t now_
   const ClusterConfig& config = context_.config;
   const std::int64_t answer_ns = std::max({2 * base_round_trip_ns_, round_trip_ns_ + 4 * round_trip_deviation_ns_,
                                            size > kBlockSize / 2 ? config.request_timeout_ns : 0});
-  const auto transfer_ns = static_cast<std::int64_t>(size * kSecondNs / config.host_repair_bytes_per_second);
+  const std::uint64_t bytes_per_second =
+      std::min(config.host_repair_bytes_per_second, config.total_repair_bytes_per_second / kHostsPerServer);
+  const auto get_duration_ns = [&](std::uint64_t byte_count) {
+    return static_cast<std::int64_t>(byte_count * kSecondNs / bytes_per_second);
+  };
+  const std::int64_t transfer_ns =
+      std::min(get_duration_ns(size), kMaxSendIntervalNs + 2 * get_duration_ns(config.get_max_datagram_size()));
   const std::int64_t backoff_ns = std::min((now_ns - last_progress_ns_.value_or(now_ns)) / 4, kMaxBackoffNs);
   return std::max(answer_ns + 2 * queue_delay_ns_, backoff_ns) + transfer_ns;
 }
@@ -59,28 +68,31 @@ std::int64_t PeerRequester::get_timeout_ns(std::uint64_t size, std::int64_t now_
 void PeerRequester::measure_round_trip(const Request& request, std::int64_t now_ns) noexcept {
   if (request.state != State::kSent) return;
   const std::int64_t sample_ns = std::min(now_ns, request.deadline_ns) - request.sent_ns;
+  // Probes are too rare to correct an old, high estimate in time.
+  if (context_.config.hosts[request.host_index].is_recovery && sample_ns < base_round_trip_ns_)
+    servers_.on_round_trip(request.host_index, sample_ns);
   const std::int64_t error_ns = std::max<std::int64_t>(sample_ns - queue_delay_ns_, 0) - round_trip_ns_;
   round_trip_ns_ += error_ns / 8;
   round_trip_deviation_ns_ += (std::abs(error_ns) - round_trip_deviation_ns_) / 4;
 }
 
-void PeerRequester::on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept {
-  if (!last_progress_ns_) return;
+void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept {
+  if (!is_new || !last_progress_ns_) return;
   last_progress_ns_ = now_ns;
   bool follows_supplied = false;
   for (Request& request : requests_) {
     const Range supplied = request.range.intersect(items);
-    window_.on_delivery(supplied.get_size() * kTypicalPackedUpdateSize, is_queued(), now_ns);
+    window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
     if (!supplied.is_empty() && request.host_index == host_index && request.state != State::kEnded) {
       measure_round_trip(request, now_ns);
       if (request.state != State::kAnswered)
-        sources_.on_service(host_index, supplied.begin, now_ns - request.sent_ns, now_ns);
+        sources_.on_service(host_index, get_need(supplied.begin).sequence, now_ns - request.sent_ns, now_ns);
       // A server sends in ascending order, so after the last item the others are lost.
       request.state = supplied.end == request.range.end ? State::kEnded : State::kAnswered;
       follows_supplied = true;
     }
-    // The answers to later requests wait behind this one on the link.
-    if (follows_supplied && request.state != State::kPending)
+    // The answers to later requests wait behind this one on the link, and others at the server.
+    if ((follows_supplied || request.host_index == host_index) && request.state != State::kPending)
       request.deadline_ns = std::max(request.deadline_ns, now_ns + get_timeout_ns(request.size, now_ns));
   }
 }
@@ -93,25 +105,26 @@ void PeerRequester::alternate_source(const Request& request, const Range& range)
   }
 }
 
-void PeerRequester::on_pending(Request& request, std::uint64_t available_end, std::int64_t now_ns) noexcept {
-  if (request.range.end <= available_end || request.state != State::kSent) return;
+void PeerRequester::on_pending(Request& request, const StatusMessage& status, std::int64_t now_ns) noexcept {
+  const std::uint64_t next_sequence = status.header.epoch == epoch_ ? status.next_sequence : 0;
+  if (request.state != State::kSent || get_need(request.range.end - 1).sequence < next_sequence) return;
   measure_round_trip(request, now_ns);
   if (request.is_upstream) {
     request.state = State::kPending;
     request.deadline_ns = std::max(request.deadline_ns, request.wait_end_ns + (now_ns - request.sent_ns));
     return;
   }
-  sources_.on_behind(request.host_index, available_end,
+  sources_.on_behind(request.host_index, next_sequence,
                      now_ns + kBehindTimeoutCount * get_timeout_ns(request.size, now_ns));
-  const Range lacking = request.range.intersect({available_end, kMaxSequence});
+  const Range lacking = request.range.intersect({is_repair_ ? next_sequence : 0, kMaxSequence});
   alternate_source(request, lacking);
   request.range.end = lacking.begin;
   if (request.range.is_empty()) request.state = State::kEnded;
 }
 
 void PeerRequester::on_status(std::uint32_t host_index, const StatusMessage& status, std::int64_t now_ns) noexcept {
-  const bool is_same_epoch = status.header.epoch == epoch_;
-  const bool is_refusal = status.reason == StatusReason::kRepairUnavailable && is_same_epoch;
+  const bool is_refusal =
+      status.reason == StatusReason::kRepairUnavailable && status.header.epoch == epoch_ && is_repair_;
   if (is_refusal) sources_.on_refusal(host_index, status.unavailable_sequence);
   for (Request& request : requests_) {
     if (request.host_index != host_index) continue;
@@ -121,9 +134,7 @@ void PeerRequester::on_status(std::uint32_t host_index, const StatusMessage& sta
       request.range.end = request.range.begin;
       request.state = State::kEnded;
     }
-    // A server in another epoch does not wait, so an upstream request times out there.
-    if (status.reason == StatusReason::kPending && (is_same_epoch || !request.is_upstream))
-      on_pending(request, is_same_epoch ? status.next_sequence : 0, now_ns);
+    if (status.reason == StatusReason::kPending) on_pending(request, status, now_ns);
   }
 }
 
@@ -152,8 +163,7 @@ bool PeerRequester::end_requests(const Transfer& transfer, std::int64_t now_ns) 
 }
 
 // The loss of a small transfer is probably random.
-void PeerRequester::adjust_window(const Transfer& transfer, bool has_lost_data, bool may_displace_live_data,
-                                  std::int64_t now_ns) noexcept {
+void PeerRequester::adjust_window(const Transfer& transfer, bool has_lost_data, std::int64_t now_ns) noexcept {
   const std::int64_t round_trip_ns = base_round_trip_ns_ + queue_delay_ns_;
   if (std::exchange(has_live_loss_, false) || has_lost_data) {
     if (!is_paced() && outstanding_size_ > CongestionWindow::kMinOverrunSize) {
@@ -164,16 +174,20 @@ void PeerRequester::adjust_window(const Transfer& transfer, bool has_lost_data, 
     }
   }
   if (!is_paced()) return;
-  window_.fit_backlog(transfer.get_missing_size(transfer.expected), may_displace_live_data ? round_trip_ns : 0);
+  if (is_repair_)
+    window_.fit_backlog(transfer.get_missing_size(transfer.expected),
+                        transfer.may_displace_live_data ? round_trip_ns : 0);
   if (window_.get_size() > kMaxWindowSize) window_.remove_limit();
 }
 
 void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   const std::uint64_t window_size = std::min(window_.get_size(), kMaxWindowSize);
   const std::uint64_t block_size = std::min(kBlockSize, std::max(window_size / 2, window_.get_min_size()));
+  // Later requests name the first chunk's position, below which no chunk is of use.
+  const std::size_t max_count = transfer.is_awaiting_first_chunk() ? 1 : kMaxOutstandingCount;
   Range rest = transfer.expected;
-  for (std::uint32_t count = 0; count < kMaxRequestsPerPoll && requests_.size() < kMaxOutstandingCount &&
-                                outstanding_size_ + block_size <= window_size;) {
+  for (std::uint32_t count = 0;
+       count < kMaxRequestsPerPoll && requests_.size() < max_count && outstanding_size_ + block_size <= window_size;) {
     const Range unrequested = requested_.find_first_hole(rest);
     if (unrequested.is_empty()) return;
     rest.begin = unrequested.end;
@@ -193,7 +207,7 @@ void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexce
     message.linger_ns = peer_index ? timeout_ns : timeout_ns * sources_.get_level();
     message.cookie = servers_.get_cookie(*host_index);
     context_.send_message(*host_index, Port::kRecovery, message);
-    context_.counters[Counter::kRepairRequestsSent].add();
+    context_.counters[is_repair_ ? Counter::kRepairRequestsSent : Counter::kSnapshotRequestsSent].add();
     requests_.push_back({range, size, *host_index, !peer_index, message.cookie, now_ns, now_ns + timeout_ns,
                          now_ns + message.linger_ns});
     sources_.add_outstanding(*host_index, size);
@@ -203,22 +217,21 @@ void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexce
   }
 }
 
-void PeerRequester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected,
-                                 std::uint64_t head_sequence, bool may_displace_live_data,
-                                 std::int64_t now_ns) noexcept {
-  if (expected.is_empty()) return finish_transfer();
-  if (sources_.update_hosts()) finish_transfer();
-  epoch_ = epoch;
-  head_sequence_ = head_sequence;
+void PeerRequester::poll(Transfer& transfer, std::int64_t now_ns) noexcept {
+  if (sources_.update_hosts()) reset();
+  epoch_ = transfer.message.header.epoch;
+  is_repair_ = transfer.is_repair();
+  item_size_ = transfer.item_size;
+  head_sequence_ = transfer.head_sequence;
+  minimum_sequence_ = transfer.message.minimum_sequence;
   last_progress_ns_ = last_progress_ns_.value_or(now_ns);
   queue_delay_ns_ = queue_delay_.get_upstream_delay_ns(now_ns);
   base_round_trip_ns_ = servers_.get_min_round_trip_ns();
   sources_.set_base_service(base_round_trip_ns_);
   sources_.set_root(servers_.get_root());
-  upstream_.remove({0, expected.begin});
-  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kTypicalPackedUpdateSize};
+  upstream_.remove({0, transfer.expected.begin});
   const bool has_lost_data = end_requests(transfer, now_ns);
-  adjust_window(transfer, has_lost_data, may_displace_live_data, now_ns);
+  adjust_window(transfer, has_lost_data, now_ns);
   if (now_ns >= next_request_ns_) add_requests(transfer, now_ns);
 }
 

@@ -4,13 +4,13 @@
 
 #include "protocol/receiver/congestion_window.hpp"
 #include "protocol/receiver/queue_delay_estimator.hpp"
+#include "protocol/receiver/requester.hpp"
 #include "protocol/receiver/server_directory.hpp"
 #include "protocol/receiver/source_selector.hpp"
-#include "protocol/receiver/transfer.hpp"
 
 namespace furlong {
 
-// Requests missing updates over unicast, in blocks of one send from many servers at once (journal/peer-repairs.md).
+// Requests over unicast, in blocks of one send from many servers at once (journal/peer-repairs.md).
 //
 // A block first goes to a peer, which sends what it has and forgets the rest. If that fails, it goes upstream, where it
 // waits for the data for a bounded time. The two alternate. A request is never repeated: it ends, and its holes are
@@ -18,35 +18,31 @@ namespace furlong {
 //
 // Invariant: the ranges of the outstanding requests are disjoint, and their missing bytes exceed neither the congestion
 // window nor kMaxWindowSize by more than a block, except until a smaller window takes effect.
-class PeerRequester {
+class PeerRequester final : public Requester {
  public:
-  PeerRequester(const HostContext& context, const ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
+  PeerRequester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
 
-  // Forgets the outstanding requests and the pacing.
-  void finish_transfer() noexcept;
-  void start_epoch() noexcept {
+  void reset() noexcept override;
+  void finish_transfer() noexcept override {
+    reset();
+    window_.remove_limit();
+  }
+  void start_epoch() noexcept override {
     finish_transfer();
     sources_.forget_sequences();
   }
-  // The server of host_index supplied `items`, of which some were missing.
-  void on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept;
-  void on_status(std::uint32_t host_index, const StatusMessage& status, std::int64_t now_ns) noexcept;
-  void on_live_loss() noexcept { has_live_loss_ = true; }
+  void on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept override;
+  void on_status(std::uint32_t host_index, const StatusMessage& status, std::int64_t now_ns) noexcept override;
+  void on_live_loss() noexcept override { has_live_loss_ = true; }
+  void on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept override {
+    if (is_queue_too_long) window_.limit_to(0, now_ns);
+  }
+  void poll(Transfer& transfer, std::int64_t now_ns) noexcept override;
 
-  // Requests the holes that `held` leaves in `expected`. head_sequence is the stream's next one.
-  void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, std::uint64_t head_sequence,
-                    bool may_displace_live_data, std::int64_t now_ns) noexcept;
-
-  // Whether no server can repair `sequence` any more.
-  [[nodiscard]] bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept {
+  [[nodiscard]] bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept override {
     return sources_.is_unavailable(get_need(sequence), now_ns);
   }
-  // Whether no requested item has arrived for duration_ns.
-  [[nodiscard]] bool is_stalled(std::int64_t duration_ns, std::int64_t now_ns) const noexcept {
-    return now_ns - last_progress_ns_.value_or(now_ns) > duration_ns;
-  }
-  // Whether recovery is slowed to what the link can carry.
-  [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
+  [[nodiscard]] bool is_paced() const noexcept override { return window_.is_limited(); }
 
  private:
   enum class State : std::uint8_t {
@@ -67,31 +63,36 @@ class PeerRequester {
     State state = State::kSent;
   };
 
-  [[nodiscard]] SourceSelector::Need get_need(std::uint64_t sequence) const noexcept {
-    return {sequence, head_sequence_ - std::min(head_sequence_, sequence)};
+  [[nodiscard]] SourceSelector::Need get_need(std::uint64_t item) const noexcept {
+    if (!is_repair_) return {std::max<std::uint64_t>(minimum_sequence_, 1) - 1};
+    return {item, head_sequence_ - std::min(head_sequence_, item)};
   }
   [[nodiscard]] std::int64_t get_timeout_ns(std::uint64_t size, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool is_queued() const noexcept;
   void measure_round_trip(const Request& request, std::int64_t now_ns) noexcept;
-  void on_pending(Request& request, std::uint64_t available_end, std::int64_t now_ns) noexcept;
+  void on_pending(Request& request, const StatusMessage& status, std::int64_t now_ns) noexcept;
   // Changes between a peer and an upstream server for the next request of `range`.
   void alternate_source(const Request& request, const Range& range) noexcept;
   // Returns whether one of them lost most of its data, or got no answer behind a queue.
   bool end_requests(const Transfer& transfer, std::int64_t now_ns) noexcept;
-  void adjust_window(const Transfer& transfer, bool has_lost_data, bool may_displace_live_data,
-                     std::int64_t now_ns) noexcept;
+  void adjust_window(const Transfer& transfer, bool has_lost_data, std::int64_t now_ns) noexcept;
   void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
 
   HostContext context_;
-  const ServerDirectory& servers_;
+  ServerDirectory& servers_;
   const QueueDelayEstimator& queue_delay_;
   SourceSelector sources_;
   CongestionWindow window_;
   std::vector<Request> requests_;  // In the order of sending. It never exceeds its initial capacity.
   RangeSet requested_;             // Their ranges.
   RangeSet upstream_;              // Ranges whose next request goes upstream, unless a peer is known to have them.
+  // Of the last poll's transfer.
   Epoch epoch_;
+  bool is_repair_ = false;
+  std::uint64_t item_size_ = 0;
   std::uint64_t head_sequence_ = 0;
+  std::uint64_t minimum_sequence_ = 0;
+
   std::uint64_t outstanding_size_ = 0;  // Missing bytes of requests_, at the last poll.
   std::int64_t queue_delay_ns_ = 0;     // Likewise.
   std::int64_t base_round_trip_ns_ = 0;

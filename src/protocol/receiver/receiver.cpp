@@ -1,5 +1,7 @@
 #include "protocol/receiver/receiver.hpp"
 
+#include "protocol/receiver/multicast_requester.hpp"
+#include "protocol/receiver/peer_requester.hpp"
 #include "protocol/status_message.hpp"
 
 namespace furlong {
@@ -12,12 +14,18 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
-// If a snapshot's updates do not arrive in this time, probably no server that still runs has reached it.
-constexpr std::int64_t kMaxSnapshotRepairNs = 100 * kMillisecondNs;
-constexpr std::int64_t kMaxForwardingDelayNs = 50 * kMillisecondNs;
+// After this time, probably no server that still runs has reached a snapshot's position.
+constexpr std::int64_t kMaxSnapshotPendingNs = 250 * kMillisecondNs;
 // A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
 constexpr std::int64_t kOverflowDelayNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMinBacklogAgeNs = 2 * kMillisecondNs;
+
+std::unique_ptr<Requester> make_requester(const HostContext& context, ServerDirectory& servers,
+                                          const QueueDelayEstimator& queue_delay) {
+  if (context.config.transport == TransportKind::kUnicast)
+    return std::make_unique<PeerRequester>(context, servers, queue_delay);
+  return std::make_unique<MulticastRequester>(context, servers, queue_delay);
+}
 
 }  // namespace
 
@@ -28,15 +36,13 @@ Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
       servers_(context),
       prober_(context, servers_),
       queue_delay_(context.config.clock_drift_ppm),
-      requester_(context, servers_, queue_delay_),
-      snapshot_requester_(context, servers_, queue_delay_),
-      window_(context.config.get_reorder_window_size()),
+      repair_requester_(make_requester(context, servers_, queue_delay_)),
+      snapshot_requester_(make_requester(context, servers_, queue_delay_)),
+      window_(context.config.get_reorder_window_size(), !context.config.shares_ports()),
       assembler_(writer),
       transition_(context, writer, servers_),
       epoch_(writer.get_state().epoch) {
-  if (context.config.transport != TransportKind::kUnicast) return;
-  shards_.emplace(context);
-  peer_requester_.emplace(context, servers_, queue_delay_);
+  if (context.config.transport == TransportKind::kUnicast) shards_.emplace(context);
 }
 
 void Receiver::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
@@ -57,17 +63,16 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
   status_head_.reset();
-  heartbeat_sequence_ = refused_sequence_ = unrepairable_end_ = 0;
+  heartbeat_sequence_ = unrepairable_end_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
   window_.clear();
   prober_.reset();
   is_synchronized_ = false;
   assembler_.reset();
-  requester_.reset();
-  if (peer_requester_) peer_requester_->start_epoch();
+  repair_requester_->start_epoch();
+  snapshot_requester_->start_epoch();
   catch_up_.cancel();
-  snapshot_requester_.reset();
   queue_delay_.reset();
   live_monitor_.reset_origin_time();
   writer_.commit();
@@ -116,16 +121,11 @@ StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
   return status;
 }
 
-void Receiver::finish_repairs() noexcept {
-  requester_.finish_transfer();
-  if (peer_requester_) peer_requester_->finish_transfer();
-}
-
 void Receiver::start_snapshot() noexcept {
   is_synchronized_ = false;
   assembler_.reset();
-  finish_repairs();
-  snapshot_requester_.reset();
+  repair_requester_->finish_transfer();
+  snapshot_requester_->reset();
   transition_.require_snapshot();
   if (!writer_.has_table()) return;
   writer_.set_flags(kInLossFlag);
@@ -187,13 +187,12 @@ void Receiver::handle_message(const Message& message, std::int64_t now_ns) noexc
 }
 
 void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  // A server that has refused the first hole stays failed, although it repairs later ones.
-  if (!refusing_hosts_[host_index] || refused_sequence_ != find_hole()) servers_.on_repair(host_index);
-  if (!store_updates(data, now_ns)) return;
+  const bool is_new = store_updates(data, now_ns);
+  repair_requester_->on_items(host_index, data.get_range(), is_new, now_ns);
+  if (!is_new) return;
   if (is_repairable()) last_recovery_ns_ = now_ns;
+  snapshot_pending_ns_ = kMaxTimeNs;
   catch_up_.on_progress(data.get_range().get_size() * kTypicalPackedUpdateSize, now_ns);
-  requester_.on_progress(host_index, data.get_range(), now_ns);
-  if (peer_requester_) peer_requester_->on_progress(host_index, data.get_range(), now_ns);
 }
 
 void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
@@ -202,8 +201,8 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   status_head_.reset();
   if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
   if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs) {
-    for (Requester* const requester : {&requester_, &snapshot_requester_}) requester->on_live_loss();
-    if (peer_requester_) peer_requester_->on_live_loss();
+    repair_requester_->on_live_loss();
+    snapshot_requester_->on_live_loss();
   }
   queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags), live_drained_ns_,
                             now_ns);
@@ -287,27 +286,22 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
   const StreamPosition position = message.read<ChunkHeader>().position;
-  const std::uint64_t instrument_count = assembler_.get_position().value_or(position).instrument_count;
   if (!is_entering_by(Method::kSnapshot) || !transition_.accept_snapshot(position) ||
       !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) {
     return;
   }
   last_recovery_ns_ = now_ns;
-  snapshot_requester_.on_progress(message.host_index, get_chunk_range(message.bytes), now_ns);
-  if (position.instrument_count != instrument_count) snapshot_requester_.reset();  // The former symbols have moved.
+  snapshot_pending_ns_ = kMaxTimeNs;
+  snapshot_requester_->on_items(message.host_index, get_chunk_range(message.bytes), true, now_ns);
   if (assembler_.is_complete()) install_snapshot();
 }
 
 void Receiver::install_snapshot() noexcept {
-  if (!assembler_.verify()) {
-    context_.counters[Counter::kSnapshotsRefused].add();
-    start_snapshot();
-    return;
-  }
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  writer_.install(position, assembler_.get_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
+  writer_.install(position, assembler_.make_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
                   assembler_.get_user_values());
-  snapshot_requester_.finish_transfer();
+  assembler_.reset();
+  snapshot_requester_->finish_transfer();
   finish_transition();
   context_.counters[Counter::kSnapshotsInstalled].add();
 }
@@ -324,12 +318,8 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       !context_.get_host().is_publisher) {
     conflicts_.on_standby_conflict(now_ns);
   }
-  for (Requester* const requester : {&requester_, &snapshot_requester_}) {
-    if (status.reason == StatusReason::kUnverified) requester->on_unverified(message.host_index, status.cookie);
-    if (status.reason == StatusReason::kPending) requester->on_pending(message.host_index, status.snapshot_entry_count);
-  }
-  if (peer_requester_) peer_requester_->on_status(message.host_index, status, now_ns);
-  if (status.reason == StatusReason::kQueued) snapshot_requester_.on_queued(message.host_index, now_ns);
+  repair_requester_->on_status(message.host_index, status, now_ns);
+  snapshot_requester_->on_status(message.host_index, status, now_ns);
   if (status.reason == StatusReason::kProbeReply && prober_.on_reply(message, epoch_, now_ns)) {
     is_clock_bound_changed_ = true;
   }
@@ -357,7 +347,7 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
   // Forwarded data waits in other queues than a status does, and on other hosts.
   const std::int64_t min_silence_ns =
       shards_ && shards_->get_last_arrival_ns() != kNoTimeNs
-          ? std::min(context_.config.max_age_ns / 2, kMaxForwardingDelayNs) + queue_delay_.get_last_delay_ns()
+          ? get_max_forwarding_delay_ns(context_.config) + queue_delay_.get_last_delay_ns()
           : 0;
   if ((may_be_unsent ? live_monitor_.is_long_silent(live_drained_ns_) : live_monitor_.is_silent(live_drained_ns_)) &&
       live_monitor_.is_silent(live_drained_ns_, min_silence_ns))
@@ -371,34 +361,19 @@ void Receiver::on_status(const Message& message, std::int64_t now_ns) noexcept {
       (status.flags & kOriginFlag) != 0) {
     live_monitor_.on_epoch_start(now_ns);
   }
-  if (!peer_requester_) on_refusal(status, message.host_index, now_ns);
-}
-
-void Receiver::on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  const std::optional<StreamPosition>& position = assembler_.get_position();
-  const bool is_repair_refused = status.reason == StatusReason::kRepairUnavailable && (is_repairable() || position) &&
-                                 find_hole() <= status.unavailable_sequence && is_recovering();
-  // The server may have lately taken a snapshot, or have a smaller ring, and another may reach further back.
-  if (is_repair_refused && status.next_sequence - find_hole() < servers_.get_max_ring_slots()) {
-    if (std::exchange(refused_sequence_, find_hole()) != find_hole()) refusing_hosts_.reset();
-    if (!refusing_hosts_[host_index]) {
-      refusing_hosts_[host_index] = true;
-      servers_.report_failure(host_index, now_ns);
-      requester_.reset();
-      return;
-    }
-    // It answers a request that was in flight, unless every other server has failed or refused since.
-    if (servers_.select_server(now_ns) != host_index) return;
+  if (message.is_from_server && status.next_sequence >= assembler_.get_minimum_sequence()) {
+    snapshot_pending_ns_ = kMaxTimeNs;
+  } else if (status.reason == StatusReason::kPending) {
+    snapshot_pending_ns_ = std::min(snapshot_pending_ns_, now_ns);
   }
-  if (is_repair_refused) abandon_repairs(context_.config.hosts[host_index].ring_slots, now_ns);
 }
 
-void Receiver::abandon_repairs(std::uint64_t ring_slots, std::int64_t now_ns) noexcept {
-  if (assembler_.get_position()) unrepairable_end_ = find_hole() + 1;
+void Receiver::abandon_repairs(std::int64_t now_ns) noexcept {
+  unrepairable_end_ = find_hole() + 1;
   const Range hole = window_.get_held().find_first_hole({find_hole(), kMaxSequence});
-  const bool is_queue_too_long = hole.get_size() < ring_slots / 2 &&
+  const bool is_queue_too_long = hole.get_size() < servers_.get_max_ring_slots() / 2 &&
                                  queue_delay_.is_within_two_delays(window_.get_update(hole.end).origin_time_ns, now_ns);
-  snapshot_requester_.on_repair_refused(is_queue_too_long, now_ns);
+  snapshot_requester_->on_repair_refused(is_queue_too_long, now_ns);
   start_snapshot();
 }
 
@@ -467,54 +442,68 @@ void Receiver::poll_repairs(std::int64_t now_ns) noexcept {
   // Rounding keeps the requests large while the window advances.
   const std::uint64_t end = get_window_end() & ~(context_.config.get_reorder_window_size() / 4 - 1);
   const std::uint64_t known_end =
-      is_repairable() || !assembler_.has_all_entries()
+      is_repairable() || !assembler_.has_all_instruments()
           ? highest_live_sequence_
           : std::max(highest_live_sequence_, assembler_.get_position().value_or(StreamPosition{}).next_sequence);
-  const Range expected{hole, std::max(hole, std::min(end, known_end))};
   // With unicast, the link has no room for a second copy of the live data.
-  if (peer_requester_ || requester_.is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
-  if (!peer_requester_)
-    return requester_.poll_repairs(epoch_, window_.get_held(), expected, !catch_up_.is_active(), now_ns);
-  peer_requester_->poll_repairs(epoch_, window_.get_held(), expected, known_end, !catch_up_.is_active(), now_ns);
-  if (!expected.is_empty() && peer_requester_->is_unavailable(hole, now_ns))
-    abandon_repairs(servers_.get_max_ring_slots(), now_ns);
+  if (shards_ || repair_requester_->is_paced() || !is_repairable()) window_.retain_from(get_first_unwritten_sequence());
+  if (hole >= std::min(end, known_end)) return repair_requester_->finish_transfer();
+  if (repair_requester_->is_unavailable(hole, now_ns)) return abandon_repairs(now_ns);
+  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch_}},
+                    window_.get_held(),
+                    {hole, std::min(end, known_end)},
+                    kTypicalPackedUpdateSize,
+                    known_end,
+                    !catch_up_.is_active()};
+  repair_requester_->poll(transfer, now_ns);
+}
+
+void Receiver::request_chunks(std::int64_t now_ns) noexcept {
+  const bool has_chunk = assembler_.get_position().has_value();
+  Transfer transfer{
+      {.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch_},
+       .minimum_sequence = has_chunk ? assembler_.get_minimum_sequence() : get_minimum_snapshot_sequence(),
+       .base = assembler_.get_base()},
+      assembler_.get_received(),
+      has_chunk ? assembler_.get_expected() : Range{0, context_.config.max_instruments},
+      kTypicalEncodedStateSize + context_.config.user_kind_count * sizeof(UserValue)};
+  snapshot_requester_->poll(transfer, now_ns);
 }
 
 void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
-  // A server sends no chunk that is over half a window behind its stream, and the window extends at three quarters.
+  // A chunk below the applied updates is of no use, and the window extends at three quarters.
   const std::uint64_t window_size = context_.config.get_reorder_window_size();
   assembler_.apply_updates(window_, highest_live_sequence_ - std::min(highest_live_sequence_, window_size / 8 * 5));
   if (assembler_.is_complete()) {
     install_snapshot();
     return finish_batch(now_ns);
   }
+  if (assembler_.is_refuted()) {
+    context_.counters[Counter::kSnapshotsRefused].add();
+    return start_snapshot();
+  }
   // Repairs have precedence on a saturated link, because a server's ring soon loses an update. Under steady loss they
   // never end, so only an old hole counts.
-  if (!is_repair_paced() || find_hole() + window_size / 16 > highest_live_sequence_)
-    snapshot_requester_.poll_snapshot(epoch_, assembler_, get_minimum_snapshot_sequence(), now_ns);
+  if (!assembler_.has_all_entries() &&
+      (!repair_requester_->is_paced() || find_hole() + window_size / 16 > highest_live_sequence_))
+    request_chunks(now_ns);
   const std::optional<StreamPosition>& position = assembler_.get_position();
-  const bool is_slow = snapshot_requester_.is_paced() || snapshot_requester_.is_throttled() ||
-                       highest_live_sequence_ > assembler_.get_next_sequence() + window_size / 2;
-  if (!position || !(is_slow || assembler_.has_all_entries())) return finish_repairs();
+  if (!position) return repair_requester_->finish_transfer();
+  const bool has_lost_updates =
+      assembler_.get_next_sequence() < position->next_sequence && highest_live_sequence_ > get_window_end();
+  if (has_lost_updates || now_ns - snapshot_pending_ns_ > kMaxSnapshotPendingNs) return start_snapshot();
   poll_repairs(now_ns);
-  const bool is_stalled = peer_requester_ ? peer_requester_->is_stalled(kMaxSnapshotRepairNs, now_ns)
-                                          : requester_.has_left_pending_server();
-  const bool needs_updates = position && assembler_.get_next_sequence() < position->next_sequence;
-  if (needs_updates && (highest_live_sequence_ > get_window_end() || (assembler_.has_all_entries() && is_stalled))) {
-    start_snapshot();
-  }
 }
 
 // If the link or this host is too slow for the backlog, a snapshot ends the outage sooner.
 void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
   const bool is_beyond_window =
       highest_live_sequence_ > get_first_unwritten_sequence() + context_.config.get_reorder_window_size();
-  if (!is_repairable() || !(is_beyond_window || is_repair_paced())) return catch_up_.cancel();
+  if (!is_repairable() || !(is_beyond_window || repair_requester_->is_paced())) return catch_up_.cancel();
   // A multicast host's first request is unlimited, and would fill a narrow link's queue for nothing.
-  if (!peer_requester_ &&
-      highest_live_sequence_ >
-          std::max(get_window_end(), get_first_unwritten_sequence() + context_.config.retained_feed_updates))
+  if (!shards_ && highest_live_sequence_ > std::max(get_window_end(), get_first_unwritten_sequence() +
+                                                                          context_.config.retained_feed_updates))
     return start_snapshot();
   std::uint64_t missing_size = 0;
   window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)}, [&](const Range& hole) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <bitset>
+#include <memory>
 #include <optional>
 
 #include "metrics/path_status.hpp"
@@ -11,9 +11,10 @@
 #include "protocol/receiver/epoch_transition.hpp"
 #include "protocol/receiver/live_monitor.hpp"
 #include "protocol/receiver/loss_reporter.hpp"
-#include "protocol/receiver/peer_requester.hpp"
+#include "protocol/receiver/queue_delay_estimator.hpp"
 #include "protocol/receiver/reorder_window.hpp"
 #include "protocol/receiver/requester.hpp"
+#include "protocol/receiver/snapshot_assembler.hpp"
 #include "protocol/relay/shard_receiver.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -110,13 +111,8 @@ class Receiver {
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   void install_snapshot() noexcept;
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
-  void on_refusal(const StatusMessage& status, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   // No server has the first hole.
-  void abandon_repairs(std::uint64_t ring_slots, std::int64_t now_ns) noexcept;
-  void finish_repairs() noexcept;
-  [[nodiscard]] bool is_repair_paced() const noexcept {
-    return peer_requester_ ? peer_requester_->is_paced() : requester_.is_paced();
-  }
+  void abandon_repairs(std::int64_t now_ns) noexcept;
   void finish_batch(std::int64_t now_ns) noexcept;
 
   void observe_live_range(const Range& range) noexcept;
@@ -128,6 +124,7 @@ class Receiver {
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
+  void request_chunks(std::int64_t now_ns) noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
   void check_catch_up(std::int64_t now_ns) noexcept;
   void poll_repairs(std::int64_t now_ns) noexcept;
@@ -142,9 +139,8 @@ class Receiver {
   LiveMonitor live_monitor_;
   ConflictMonitor conflicts_;
   LossReporter loss_reporter_{context_};
-  Requester requester_;                          // Of repairs, with multicast.
-  std::optional<PeerRequester> peer_requester_;  // Of repairs, with unicast.
-  Requester snapshot_requester_;
+  std::unique_ptr<Requester> repair_requester_;
+  std::unique_ptr<Requester> snapshot_requester_;
   CatchUpSchedule catch_up_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
@@ -157,8 +153,6 @@ class Receiver {
   // Every sequence below it exists. Repairs do not raise it, since another host's can overtake queued live datagrams.
   std::uint64_t highest_live_sequence_ = 0;
   std::uint32_t publisher_address_ = 0;
-  std::uint64_t refused_sequence_ = 0;
-  std::bitset<ClusterConfig::kMaxHostCount> refusing_hosts_;  // Those that lack refused_sequence_.
   std::uint64_t unrepairable_end_ = 0;  // A snapshot below it needs an update that the servers have refused.
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;
@@ -168,6 +162,8 @@ class Receiver {
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.
+  // Since when every answer has shown a server below the position of the snapshot in transfer.
+  std::int64_t snapshot_pending_ns_ = kMaxTimeNs;
   std::int64_t last_recovery_ns_ = kNoTimeNs;
 };
 

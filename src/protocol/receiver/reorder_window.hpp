@@ -9,8 +9,8 @@ namespace furlong {
 // Holds updates that arrived after a hole. It keeps the newest get_capacity() sequences.
 class ReorderWindow {
  public:
-  explicit ReorderWindow(std::uint64_t capacity)
-      : entries_(capacity),
+  explicit ReorderWindow(std::uint64_t capacity, bool should_populate = true)
+      : entries_(capacity, should_populate),
         extension_(std::min(kMaxExtensionFactor * capacity, std::max(capacity, kMaxExtensionSize)), false) {}
 
   [[nodiscard]] std::uint64_t get_capacity() const noexcept {

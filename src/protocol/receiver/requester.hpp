@@ -1,111 +1,68 @@
 #pragma once
 
-#include <vector>
-
-#include "protocol/receiver/congestion_window.hpp"
-#include "protocol/receiver/queue_avoidance.hpp"
-#include "protocol/receiver/queue_delay_estimator.hpp"
-#include "protocol/receiver/server_directory.hpp"
-#include "protocol/receiver/server_timeout.hpp"
-#include "protocol/receiver/snapshot_assembler.hpp"
-#include "protocol/receiver/transfer.hpp"
+#include "wire/wire.hpp"
 
 namespace furlong {
 
-// Decides when a receiver asks which server for the items that it lacks: sequences, or a snapshot's instrument ids.
-//
-// Each request has its own timer. One whose answer fits a single send is repeated after about two round trips, and then
-// also goes to a second server. A larger, "bulk" request usually follows an outage that all hosts shared, so it waits
-// for request_timeout and is not hedged (journal/fast-repair.md).
+// The items that a receiver expects and has, at one poll: sequences, or the indexes of a snapshot's entries.
+struct Transfer {
+  RequestMessage message;
+  const RangeSet& present;
+  Range expected;  // Its end must not decrease during a transfer, except when the first chunk tells it.
+  std::uint64_t item_size = 0;
+  // Of a repair:
+  std::uint64_t head_sequence = 0;  // The stream's next one.
+  bool may_displace_live_data = false;
+
+  [[nodiscard]] bool is_repair() const noexcept { return message.header.type == MessageType::kRepairRequest; }
+  [[nodiscard]] bool is_awaiting_first_chunk() const noexcept { return !is_repair() && present.is_empty(); }
+  [[nodiscard]] std::uint64_t get_missing_size(const Range& range) const noexcept {
+    std::uint64_t item_count = 0;
+    if (const Range part = range.intersect(expected); !part.is_empty())
+      present.visit_holes(part, [&](const Range& hole) { item_count += hole.get_size(); });
+    return item_count * item_size;
+  }
+  // Puts the leading holes of `range` into `message`, up to max_size bytes or one item. Returns the range from the
+  // first of them to the last. `range` must have a hole.
+  Range select_holes(const Range& range, std::uint64_t max_size) noexcept {
+    std::uint64_t item_count = std::max<std::uint64_t>(max_size / item_size, 1);
+    Range rest = range.intersect(expected);
+    for (message.range_count = 0; message.range_count < RequestMessage::kMaxRangeCount && item_count != 0;) {
+      Range hole = present.find_first_hole(rest);
+      if (hole.is_empty()) break;
+      rest.begin = hole.end = std::min(hole.end, hole.begin + item_count);
+      item_count -= hole.get_size();
+      message.ranges[message.range_count++] = hole;
+    }
+    return {message.ranges[0].begin, rest.begin};
+  }
+};
+
+// Decides when a receiver asks which server for the items of one kind that it lacks.
 class Requester {
  public:
-  Requester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
+  virtual ~Requester() = default;
 
   // Forgets the outstanding requests, so the next poll asks for everything.
-  void reset() noexcept;
+  virtual void reset() noexcept = 0;
   // Also ends the pacing.
-  void finish_transfer() noexcept {
-    reset();
-    window_.remove_limit();
-    queue_avoidance_.disable();
-  }
-  // A hole could not be repaired, so a paced snapshot slows down before a queue overflows. If the link's queue was the
-  // cause, it starts paced: it would otherwise lengthen that queue, and so cause the next snapshot.
-  void on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept;
-  void on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept;
-  // `entry_count` is not 0 if the server is silent until it has copied that many entries into a snapshot.
-  void on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept;
-  void on_queued(std::uint32_t host_index, std::int64_t now_ns) noexcept;
-  // The server of host_index supplied `items`, of which some were missing.
-  void on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept;
-  void on_live_loss() noexcept {
-    has_loss_ = true;
-    ++live_loss_count_;
-  }
+  virtual void finish_transfer() noexcept = 0;
+  // Resets it, and forgets which sequences the servers lack.
+  virtual void start_epoch() noexcept = 0;
 
-  // Requests the holes that `held` leaves in `expected`, whose end must not decrease between resets.
-  void poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected, bool may_displace_live_data,
-                    std::int64_t now_ns) noexcept;
-  void poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
-                     std::int64_t now_ns) noexcept;
+  // The server of host_index sent `items`. is_new: some of them were missing.
+  virtual void on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept = 0;
+  virtual void on_status(std::uint32_t host_index, const StatusMessage& status, std::int64_t now_ns) noexcept = 0;
+  virtual void on_live_loss() noexcept = 0;
+  // A hole could not be repaired, so a snapshot follows. is_queue_too_long: the link's queue was the cause.
+  virtual void on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept = 0;
+  // Requests the holes of `transfer`, which has some.
+  virtual void poll(Transfer& transfer, std::int64_t now_ns) noexcept = 0;
 
-  // Whether recovery is slowed to what the link can carry.
-  [[nodiscard]] bool is_paced() const noexcept { return window_.is_limited(); }
-  // Whether it has left a server that answers but lacks the data, and has got none since.
-  [[nodiscard]] bool has_left_pending_server() const noexcept {
-    return !requests_.empty() && server_timeout_.was_failure_pending();
-  }
-  // Whether the server's byte budget slows it.
-  [[nodiscard]] bool is_throttled() const noexcept { return is_throttled_; }
-
- private:
-  struct OutstandingRequest {
-    Range range;                // From its first hole to its last.
-    std::uint64_t size = 0;     // In bytes, of the holes when it was last sent.
-    std::int64_t start_ns = 0;  // Of its timer.
-    std::uint32_t attempt = 0;
-    std::uint64_t live_loss_count = 0;  // The Requester's, when it was last sent.
-    std::uint64_t lost_size = 0;        // Of its earlier attempts that were mostly lost, together with live data.
-    bool is_answered = false;           // In part, since it was last sent.
-    bool is_repeat_due = false;
-
-    [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
-  };
-
-  // Returns whether it changed to another server.
-  bool check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept;
-  void poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept;
-  [[nodiscard]] bool check_overrun(const Transfer& transfer, OutstandingRequest& request,
-                                   std::int64_t now_ns) const noexcept;
-  void repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
-  void add_requests(Transfer& transfer, std::int64_t now_ns) noexcept;
-  // Asks for the leading holes of request.range, up to max_size bytes, and shrinks the range to them. Returns whether
-  // later holes remain in it.
-  bool send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
-                    std::int64_t now_ns) noexcept;
-  [[nodiscard]] std::int64_t get_timeout_ns(const OutstandingRequest& request) const noexcept;
-  [[nodiscard]] std::int64_t get_round_trip_ns() const noexcept {
-    return servers_.get_round_trip_ns(server_index_) + queue_delay_ns_;
-  }
-  [[nodiscard]] bool is_queued() const noexcept;
-
-  HostContext context_;
-  ServerDirectory& servers_;
-  const QueueDelayEstimator& queue_delay_;
-  ServerTimeout server_timeout_;
-  CongestionWindow window_;
-  QueueAvoidance queue_avoidance_;
-  std::vector<OutstandingRequest> requests_;  // Ascending and disjoint. It never exceeds its initial capacity.
-  std::uint64_t requested_end_ = 0;           // Every hole below it is in requests_.
-  std::uint64_t item_size_ = 0;               // Of the last poll's transfer.
-  std::int64_t queue_delay_ns_ = 0;           // At the last poll.
-  std::int64_t next_request_ns_ = kNoTimeNs;
-  std::optional<std::int64_t> queued_since_ns_;  // The first "queued" since the last progress.
-  std::uint64_t live_loss_count_ = 0;
-  std::uint64_t sent_cookie_ = 0;
-  std::uint32_t server_index_ = 0;
-  bool is_throttled_ = false;
-  bool has_loss_ = false;  // Since the last poll.
+  // Whether no server can repair `sequence` any more.
+  [[nodiscard]] virtual bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept = 0;
+  // Whether the transfer is slowed to what the link can carry.
+  [[nodiscard]] virtual bool is_paced() const noexcept = 0;
 };
 
 }  // namespace furlong

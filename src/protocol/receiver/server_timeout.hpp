@@ -19,31 +19,24 @@ class ServerTimeout {
     *this = ServerTimeout(server_count_);
     last_progress_ns_ = start_ns_ = now_ns;
   }
-  // The server will be silent for up to busy_ns.
-  void on_pending(std::int64_t busy_ns) noexcept {
-    is_pending_ = true;
-    busy_until_ns_ = std::max(busy_until_ns_, last_progress_ns_ + std::min(busy_ns, kMaxPendingNs));
-  }
-  [[nodiscard]] bool is_server_busy(std::int64_t now_ns) const noexcept { return now_ns < busy_until_ns_; }
+  void on_pending() noexcept { is_pending_ = true; }
 
   // After it has returned true, it times the next server.
   [[nodiscard]] bool check_failure(std::int64_t timeout_ns, std::int64_t max_pending_timeouts,
                                    std::int64_t now_ns) noexcept {
     const std::size_t shift = std::min(silent_count_ + failure_count_ / server_count_, kMaxBackoffShift);
     const std::int64_t wait_ns = std::max(timeout_ns, std::min(timeout_ns << shift, kMaxBackoffNs));
-    if (now_ns < std::max(start_ns_ + wait_ns, busy_until_ns_)) return false;
+    if (now_ns < start_ns_ + wait_ns) return false;
     start_ns_ = now_ns;
     silent_count_ = std::exchange(is_pending_, false) ? 0 : silent_count_ + 1;
     const std::int64_t max_pending_ns = std::min(max_pending_timeouts * timeout_ns, kMaxPendingNs);
     if (silent_count_ == 0 ? now_ns - last_progress_ns_ < max_pending_ns : silent_count_ < kMaxSilentCount)
       return false;
     last_progress_ns_ = now_ns;
-    was_failure_pending_ = std::exchange(silent_count_, 0) == 0;
+    silent_count_ = 0;
     ++failure_count_;
     return true;
   }
-  // Whether the last server that failed since the last progress kept answering "pending".
-  [[nodiscard]] bool was_failure_pending() const noexcept { return was_failure_pending_; }
 
  private:
   static constexpr std::size_t kMaxSilentCount = 2;
@@ -55,11 +48,9 @@ class ServerTimeout {
   std::size_t server_count_;
   std::int64_t start_ns_ = kNoTimeNs;  // Of the current timeout.
   std::int64_t last_progress_ns_ = kNoTimeNs;
-  std::int64_t busy_until_ns_ = kNoTimeNs;
   std::size_t silent_count_ = 0;   // Timeouts since this server last answered.
   std::size_t failure_count_ = 0;  // Since the last progress.
   bool is_pending_ = false;
-  bool was_failure_pending_ = false;
 };
 
 }  // namespace furlong

@@ -5,6 +5,7 @@ namespace {
 
 // Each can be a cache miss, and the live socket must not overflow meanwhile.
 constexpr std::uint64_t kMaxUpdatesPerCall = 16'384;
+constexpr std::uint64_t kPrefetchDistance = 16;
 
 }  // namespace
 
@@ -17,109 +18,108 @@ SnapshotAssembler::SnapshotAssembler(const SegmentWriter& writer)
 void SnapshotAssembler::reset() noexcept {
   position_.reset();
   received_.clear();
-  server_index_.reset();
-  has_directory_ = is_combined_ = false;
+  has_directory_ = is_refuted_ = false;
 }
 
-bool SnapshotAssembler::can_combine(const StreamPosition& position, std::uint32_t host_index) const noexcept {
-  if (!position_ || position.next_sequence < next_sequence_) return false;
-  // Snapshots of one sequence are identical, so their chunks mix, even from different servers.
-  if (position.next_sequence == position_->next_sequence)
-    return position.instrument_count == position_->instrument_count &&
-           position.former_symbol_count == position_->former_symbol_count;
-  // The chunk of an empty table settles an id without an entry.
-  if (server_index_.value_or(host_index) != host_index || position.get_entry_count() == 0) return false;
-  return position.next_sequence > position_->next_sequence
-             ? position.instrument_count >= position_->instrument_count &&
-                   position.former_symbol_count >= position_->former_symbol_count
-             : position.instrument_count == position_->instrument_count &&
-                   position.former_symbol_count <= position_->former_symbol_count;
+Range SnapshotAssembler::get_expected() const noexcept {
+  return position_ && has_all_instruments() ? get_index_range(*position_, kFirstFormerIndex) : first_indexes_;
 }
 
 bool SnapshotAssembler::add_chunk(const Message& chunk, std::uint64_t minimum_sequence) noexcept {
   const auto header = chunk.read<ChunkHeader>();
   const StreamPosition& position = header.position;
-  const bool is_delta = header.base_sequence != 0;
-  if (is_delta && (get_base().next_sequence < header.base_sequence || !get_base().precedes(position))) return false;
+  const Range range = get_chunk_range(chunk.bytes);
+  const bool has_instruments = range.begin < kFirstFormerIndex;
+  if (header.base_sequence != 0 && (get_base().next_sequence < header.base_sequence || !get_base().precedes(position)))
+    return false;
   if (!position_) {
-    if (position.next_sequence < minimum_sequence) return false;
+    if (position.next_sequence < minimum_sequence || !has_instruments) return false;
     position_ = position;
     next_sequence_ = position.next_sequence;
     feed_gap_ = position.feed_gap;
+    instrument_count_ = position.instrument_count;
+    first_indexes_ = get_index_range(position, 0);
   }
-  const Range range = get_chunk_range(chunk.bytes);
-  if (!can_combine(position, chunk.host_index)) return false;
-  if (position.instrument_count != position_->instrument_count) {
-    change_instrument_count(*position_, position.instrument_count);
-  } else if (received_.contains(range)) {
+  const Range needed = has_instruments ? range.intersect(first_indexes_) : range;
+  if (received_.contains(needed) || (has_instruments && position.next_sequence < next_sequence_)) return false;
+  if (!store_entries(chunk, header)) {
+    is_refuted_ = is_base_refuted_ = true;
     return false;
   }
-  is_combined_ = is_combined_ || is_delta || position.next_sequence != position_->next_sequence;
-  if (position.next_sequence >= position_->next_sequence) {
-    position_ = position;
-    table_checksum_ = header.table_checksum;
-  }
-  for (auto instrument_id = static_cast<std::uint32_t>(range.begin); is_delta && instrument_id < range.end;
-       ++instrument_id) {
-    entries_[instrument_id] = get_own_entry(instrument_id, position.instrument_count);
-  }
-  visit_entries(chunk.bytes,
-                [&](std::uint32_t instrument_id, const InstrumentState& entry, std::span<const std::byte> value_bytes) {
-                  entries_[instrument_id] = entry;
-                  detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
-                    user_values_.open_row(instrument_id)[kind_index] = read_unaligned<UserValue>(value_bytes);
-                    value_bytes = value_bytes.subspan(sizeof(UserValue));
-                  });
-                });
-  received_.add(range);
-  for (auto instrument_id = static_cast<std::uint32_t>(range.begin);
-       has_directory_ && instrument_id < std::min(range.end, position.instrument_count); ++instrument_id) {
-    index_symbol(instrument_id);
-  }
-  server_index_ = chunk.host_index;
+  if (has_instruments && position.next_sequence > position_->next_sequence) position_ = position;
+  received_.add(needed);
+  for (std::uint64_t index = range.begin; has_directory_ && index < std::min(range.end, instrument_count_); ++index)
+    index_symbol(static_cast<std::uint32_t>(index));
   return true;
 }
 
-// The former symbols follow the instruments. Those before the first missing one are kept.
-void SnapshotAssembler::change_instrument_count(const StreamPosition& current,
-                                                std::uint64_t instrument_count) noexcept {
-  const Range former_indexes{current.instrument_count, current.get_entry_count()};
-  const std::uint64_t kept_count =
-      std::min(received_.find_first_hole(former_indexes).begin, former_indexes.end) - former_indexes.begin;
-  std::copy_backward(&entries_[former_indexes.begin], &entries_[former_indexes.begin] + kept_count,
-                     &entries_[instrument_count] + kept_count);
-  received_.remove({former_indexes.begin, kMaxSequence});
-  received_.add({instrument_count, instrument_count + kept_count});
+bool SnapshotAssembler::store_entries(const Message& chunk, const ChunkHeader& header) noexcept {
+  const Range range = get_chunk_range(chunk.bytes);
+  for (std::uint64_t index = range.begin; header.base_sequence != 0 && index < range.end; ++index)
+    get_entry(index) = get_own_entry(index);
+  visit_entries(chunk.bytes,
+                [&](std::uint32_t index, const InstrumentState& entry, std::span<const std::byte> value_bytes) {
+                  get_entry(index) = entry;
+                  detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
+                    user_values_.open_row(index)[kind_index] = read_unaligned<UserValue>(value_bytes);
+                    value_bytes = value_bytes.subspan(sizeof(UserValue));
+                  });
+                });
+  if (header.base_sequence == 0) return true;
+  const std::size_t count = range.begin == 0 && header.position.instrument_count == 0 ? 0 : range.get_size();
+  return compute_entries_checksum({&get_entry(range.begin), count}, user_values_, range.begin) == header.checksum;
 }
 
-InstrumentState SnapshotAssembler::get_own_entry(std::uint32_t index, std::uint64_t instrument_count) noexcept {
-  if (index < instrument_count) {
-    return index < writer_.get_state().instrument_count ? writer_.get_entry(index, user_values_) : InstrumentState{};
+InstrumentState SnapshotAssembler::get_own_entry(std::uint64_t index) noexcept {
+  if (index < kFirstFormerIndex) {
+    return index < writer_.get_state().instrument_count
+               ? writer_.get_entry(static_cast<std::uint32_t>(index), user_values_)
+               : InstrumentState{};
   }
   const std::span<const FormerSymbol> symbols = writer_.get_former_symbols();
-  return index - instrument_count < symbols.size() ? symbols[index - instrument_count].to_entry() : InstrumentState{};
+  return index - kFirstFormerIndex < symbols.size() ? symbols[index - kFirstFormerIndex].to_entry() : InstrumentState{};
+}
+
+std::span<const InstrumentState> SnapshotAssembler::make_entries() noexcept {
+  const std::uint64_t former_count = position_ ? position_->former_symbol_count : 0;
+  std::memmove(&entries_[instrument_count_], &get_entry(kFirstFormerIndex), former_count * sizeof(InstrumentState));
+  is_base_refuted_ = false;
+  return {entries_.get_data(), instrument_count_ + former_count};
 }
 
 void SnapshotAssembler::apply_updates(const ReorderWindow& window, std::uint64_t required_sequence) noexcept {
   if (!position_) return;
-  const std::uint64_t end = std::min({has_all_entries() ? position_->next_sequence : required_sequence,
+  const std::uint64_t end = std::min({has_all_instruments() ? position_->next_sequence : required_sequence,
                                       window.find_hole(next_sequence_), next_sequence_ + kMaxUpdatesPerCall});
-  for (; next_sequence_ < end; ++next_sequence_) apply_update(window.get_update(next_sequence_).update, next_sequence_);
+  for (; next_sequence_ < end; ++next_sequence_) {
+    if (next_sequence_ + kPrefetchDistance < end) {
+      const Update& later = window.get_update(next_sequence_ + kPrefetchDistance).update;
+      if (later.instrument_id < instrument_count_) {
+        __builtin_prefetch(&entries_[later.instrument_id], 1);
+        __builtin_prefetch(&entries_[later.instrument_id].volume, 1);
+      }
+    }
+    apply_update(window.get_update(next_sequence_).update, next_sequence_);
+  }
+  if (next_sequence_ == position_->next_sequence && instrument_count_ != position_->instrument_count)
+    is_refuted_ = true;
 }
 
 // The publisher has resolved `update` with its SymbolDirectory.
 void SnapshotAssembler::apply_update(const Update& update, std::uint64_t sequence) noexcept {
   if (update.kind == UpdateKind::kFeedGap) feed_gap_ = {sequence};
   if (moves_symbol(update)) end_moved_symbol(update, sequence);
-  if (!has_instrument(update) || !lacks_update(update.instrument_id, sequence)) return;
+  if (!has_instrument(update)) return;
+  while (instrument_count_ <= update.instrument_id) entries_[instrument_count_++] = {};
+  if (!lacks_update(update.instrument_id, sequence)) return;
   detail::apply_update(entries_[update.instrument_id], update, sequence, feed_gap_);
   user_values_.apply_update(update.instrument_id, update);
   if (update.kind == UpdateKind::kDefinition) index_symbol(update.instrument_id);
 }
 
 void SnapshotAssembler::end_moved_symbol(const Update& definition, std::uint64_t sequence) noexcept {
-  if (position_ && !std::exchange(has_directory_, true)) {
-    directory_.synchronize(position_->instrument_count, [&](std::uint32_t instrument_id) {
+  if (!std::exchange(has_directory_, true)) {
+    directory_.synchronize(instrument_count_, [&](std::uint32_t instrument_id) {
       return has_instrument_entry(instrument_id) ? entries_[instrument_id].symbol : Symbol{};
     });
   }
@@ -133,11 +133,6 @@ void SnapshotAssembler::end_moved_symbol(const Update& definition, std::uint64_t
 
 void SnapshotAssembler::index_symbol(std::uint32_t instrument_id) noexcept {
   if (has_directory_) directory_.assign_symbol(instrument_id, entries_[instrument_id].symbol);
-}
-
-bool SnapshotAssembler::verify() noexcept {
-  is_base_refuted_ = is_combined_ && compute_table_checksum(get_entries(), user_values_) != table_checksum_;
-  return !is_base_refuted_;
 }
 
 }  // namespace furlong

@@ -75,8 +75,11 @@ bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, 
       context_.transport.send(is_multicast ? config.get_endpoint(config.repair_group, Port::kRepair)
                                            : context_.get_endpoint(job.destination, Port::kWriter),
                               {batch.bytes.first(std::min(batch.bytes.size(), max_size)), batch.datagram_size});
-  if (size == 0) return false;
-  const auto last_datagram = batch.bytes.first(size).subspan((size - 1) / batch.datagram_size * batch.datagram_size);
+  if (size == 0) {
+    if (is_multicast) scheduler.defer_group();
+    return false;
+  }
+  const auto last_datagram = get_last_datagram({batch.bytes.first(size), batch.datagram_size});
   job.range.end =
       (counter == Counter::kSnapshotBytes ? get_chunk_range(last_datagram) : get_data_range(last_datagram)).end;
   scheduler.complete(job, now_ns);

@@ -18,6 +18,10 @@ struct ServedSegment {
   HighestKnown highest;
 };
 
+[[nodiscard]] inline std::span<const std::byte> get_last_datagram(const DatagramBatch& batch) noexcept {
+  return batch.bytes.subspan((batch.bytes.size() - 1) / batch.datagram_size * batch.datagram_size);
+}
+
 // Sends a recovery server's answers, and keeps its repairs and snapshots within the byte budgets.
 class RecoveryOutput {
  public:

@@ -8,6 +8,7 @@ namespace {
 
 // How long requests wait for budget or for this host's own repair before the next look.
 constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
+constexpr std::size_t kMaxWaitingCount = 512;
 // An idle peer server only looks for a new segment.
 constexpr std::int64_t kPeerPollIntervalNs = 100 * kMillisecondNs;
 
@@ -41,9 +42,10 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
       decoder_(context.config, context.host_index, context.counters),
       output_(context, segment_),
       repairs_(context.config, context.get_host().ring_slots, output_),
+      snapshots_(context, output_),
       should_spin_(is_dedicated() && context.get_host().idle_strategy == IdleStrategy::kSpin &&
                    has_spinning_client(context)) {
-  if (is_dedicated()) snapshots_.emplace(context, output_);
+  if (context.config.transport == TransportKind::kUnicast) waiting_requests_.reserve(kMaxWaitingCount);
 }
 
 void RecoveryServer::refresh_head() noexcept {
@@ -55,7 +57,7 @@ void RecoveryServer::refresh_head() noexcept {
   if (segment_.head->epoch == served_epoch_) return;
   served_epoch_ = segment_.head->epoch;
   repairs_.clear();
-  if (snapshots_) snapshots_->clear();
+  snapshots_.clear();
 }
 
 void RecoveryServer::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
@@ -81,26 +83,40 @@ void RecoveryServer::on_request(const Message& message, std::int64_t now_ns) noe
   context_.counters[Counter::kRequestsReceived].add();
   context_.counters.hosts[message.host_index].request_count.add();
   // After a stall of this server, the hosts have asked others for most of the requests in its socket.
-  if (context_.config.transport == TransportKind::kUnicast && message.type == MessageType::kRepairRequest &&
+  if (context_.config.transport == TransportKind::kUnicast &&
       now_ns - next_poll_ns_ - context_.config.request_timeout_ns > request.linger_ns) {
     return;
   }
   refresh_head();
   if (request.cookie != context_.get_cookie(message.host_index)) {
     output_.send_status(message.host_index, {StatusReason::kUnverified});
-  } else if (!segment_.view || !segment_.head || segment_.head->epoch != message.epoch) {
+  } else if (!try_serve_request(message.host_index, request, now_ns)) {
     output_.send_status(message.host_index, {StatusReason::kPending});  // It names this server's epoch.
-  } else if (message.type == MessageType::kRepairRequest) {
-    repairs_.on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
-  } else if (snapshots_) {
-    snapshots_->on_request(*segment_.view, *segment_.head, message.host_index, request, now_ns);
+    if (request.attempt == 0 || waiting_requests_.size() == waiting_requests_.capacity()) return;
+    waiting_requests_.push_back(
+        {message.host_index, now_ns + std::clamp<std::int64_t>(request.linger_ns, 0, kSecondNs), request});
   }
+}
+
+bool RecoveryServer::try_serve_request(std::uint32_t host_index, const RequestMessage& request,
+                                       std::int64_t now_ns) noexcept {
+  if (!segment_.view || !segment_.head || segment_.head->epoch != request.header.epoch) return false;
+  const StreamState& head = *segment_.head;
+  if (request.header.type == MessageType::kSnapshotRequest) {
+    if (head.next_sequence < request.minimum_sequence) return false;
+    snapshots_.on_request(head, host_index, request, now_ns);
+  } else {
+    if (context_.config.transport == TransportKind::kUnicast && head.next_sequence <= request.ranges[0].begin)
+      return false;
+    repairs_.on_request(*segment_.view, head, host_index, request, now_ns);
+  }
+  return true;
 }
 
 bool RecoveryServer::poll(std::int64_t now_ns) {
   if (now_ns >= next_announcement_ns_) {
-    next_announcement_ns_ =
-        now_ns + (is_dedicated() ? get_announcement_interval_ns(context_.config) : kPeerPollIntervalNs);
+    next_announcement_ns_ = now_ns + (is_dedicated() || !segment_.view ? get_announcement_interval_ns(context_.config)
+                                                                       : kPeerPollIntervalNs);
     if (provider_.release_removed_segment()) segment_.view.reset();
     if (const std::optional<SegmentView> view = provider_.find_new_segment()) {
       segment_.view = view;
@@ -113,16 +129,23 @@ bool RecoveryServer::poll(std::int64_t now_ns) {
       announce_to_publishers(context_, segment_.head, segment_.highest, false);
     }
   }
+  if (!waiting_requests_.empty()) refresh_head();
+  std::erase_if(waiting_requests_, [&](const WaitingRequest& waiting) {
+    return now_ns > waiting.end_ns || try_serve_request(waiting.host_index, waiting.request, now_ns);
+  });
   const bool has_repair_requests = repairs_.expire_requests(now_ns);
   // Each read of the cursor stalls the writer, so requests that only wait for their budget cause none.
   if (has_repair_requests && (!segment_.head || segment_.head->next_sequence < repairs_.get_requested_end()))
     refresh_head();
   bool has_sent = has_repair_requests && segment_.view && segment_.head &&
                   repairs_.send_repair(*segment_.view, *segment_.head, now_ns);
-  const bool has_snapshot_requests = snapshots_ && snapshots_->expire_requests(now_ns);
-  has_sent = (has_snapshot_requests && segment_.view && snapshots_->send_chunks(*segment_.view, now_ns)) || has_sent;
-  next_poll_ns_ =
-      has_repair_requests || has_snapshot_requests ? now_ns + kPendingPollIntervalNs : next_announcement_ns_;
+  const bool has_snapshot_requests = snapshots_.expire_requests(now_ns);
+  has_sent =
+      (has_snapshot_requests && segment_.view && snapshots_.send_chunks(*segment_.view, served_epoch_, now_ns)) ||
+      has_sent;
+  next_poll_ns_ = has_repair_requests || has_snapshot_requests || !waiting_requests_.empty()
+                      ? now_ns + kPendingPollIntervalNs
+                      : next_announcement_ns_;
   return has_sent;
 }
 

@@ -11,8 +11,7 @@ namespace furlong {
 void validate_segment(const SegmentView& view, const ClusterConfig& config);
 
 // Serves repairs from its host's ring, snapshots from its table, and clock probes. It also tells the publishers how
-// far the stream has advanced here, and the highest epoch that any host follows. A peer server only answers
-// repair requests.
+// far the stream has advanced here, and the highest epoch that any host follows. A peer server only answers requests.
 //
 // Its transport is the Port::kRecovery socket. Its input is that socket and, with multicast, the repair group, from
 // which it learns what other servers have already sent. Drain both before each poll.
@@ -29,10 +28,19 @@ class RecoveryServer {
   [[nodiscard]] bool should_spin() const noexcept { return should_spin_; }
 
  private:
+  // A unicast request that this host cannot answer yet. Its host asks another server after end_ns.
+  struct WaitingRequest {
+    std::uint32_t host_index = 0;
+    std::int64_t end_ns = 0;
+    RequestMessage request;
+  };
+
   [[nodiscard]] bool is_dedicated() const noexcept { return context_.get_host().is_recovery; }
   void refresh_head() noexcept;
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_request(const Message& message, std::int64_t now_ns) noexcept;
+  // False if the segment has not reached the request. With multicast, a repair then waits in the scheduler instead.
+  bool try_serve_request(std::uint32_t host_index, const RequestMessage& request, std::int64_t now_ns) noexcept;
 
   HostContext context_;
   SegmentProvider& provider_;
@@ -41,7 +49,8 @@ class RecoveryServer {
   Epoch served_epoch_;
   RecoveryOutput output_;
   RepairService repairs_;
-  std::optional<SnapshotService> snapshots_;
+  SnapshotService snapshots_;
+  std::vector<WaitingRequest> waiting_requests_;  // It never exceeds its initial capacity.
   bool should_spin_;
 
   std::int64_t next_announcement_ns_ = kNoTimeNs;

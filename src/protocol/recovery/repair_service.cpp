@@ -31,22 +31,6 @@ void RepairService::on_request(const SegmentView& view, const StreamState& head,
     output_.send_status(host_index, {StatusReason::kPending});
   }
   requested_end_ = std::max(requested_end_, request.ranges[request.range_count - 1].end);
-  if (!is_unicast_ || first_sequence < head.next_sequence) {
-    schedule_request(head, host_index, request, now_ns);
-  } else if (request.attempt != 0 && waiting_requests_.size() < kMaxWaitingCount) {
-    waiting_requests_.push_back(
-        {host_index, now_ns + std::clamp<std::int64_t>(request.linger_ns, 0, kSecondNs), request});
-  }
-}
-
-bool RepairService::expire_requests(std::int64_t now_ns) noexcept {
-  std::erase_if(waiting_requests_, [&](const WaitingRequest& waiting) { return now_ns > waiting.end_ns; });
-  return scheduler_.expire_requests(now_ns) || !waiting_requests_.empty();
-}
-
-void RepairService::schedule_request(const StreamState& head, std::uint32_t host_index, const RequestMessage& request,
-                                     std::int64_t now_ns) noexcept {
-  const std::uint64_t first_sequence = request.ranges[0].begin;
   // One request gets at most a reorder window. The host asks another server for what a first unicast attempt lacks.
   const Range limits{first_sequence, std::min(first_sequence + window_size_,
                                               is_unicast_ && request.attempt == 0 ? head.next_sequence : kMaxSequence)};
@@ -55,11 +39,6 @@ void RepairService::schedule_request(const StreamState& head, std::uint32_t host
 }
 
 bool RepairService::send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept {
-  std::erase_if(waiting_requests_, [&](const WaitingRequest& waiting) {
-    if (waiting.request.ranges[0].begin >= head.next_sequence) return false;
-    schedule_request(head, waiting.host_index, waiting.request, now_ns);
-    return true;
-  });
   BatchEncoder& encoder = output_.get_encoder();
   std::optional<SendScheduler::Job> job =
       output_.find_job(scheduler_, head.next_sequence, encoder.get_max_update_count(), credit_size_, now_ns);

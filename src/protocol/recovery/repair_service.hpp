@@ -16,12 +16,9 @@ class RepairService {
         history_(ring_slots),
         pending_interval_ns_(config.request_timeout_ns / 8),
         next_pending_times_ns_(config.hosts.size(), kNoTimeNs),
-        is_unicast_(config.transport == TransportKind::kUnicast) {
-    if (is_unicast_) waiting_requests_.reserve(kMaxWaitingCount);
-  }
+        is_unicast_(config.transport == TransportKind::kUnicast) {}
 
   void clear() noexcept {
-    waiting_requests_.clear();
     scheduler_.clear();
     requested_end_ = 0;
   }
@@ -35,22 +32,11 @@ class RepairService {
     scheduler_.complete({SendScheduler::kRepairGroup, range}, now_ns);
   }
   // Returns whether any request remains.
-  bool expire_requests(std::int64_t now_ns) noexcept;
+  bool expire_requests(std::int64_t now_ns) noexcept { return scheduler_.expire_requests(now_ns); }
   // Sends at most one batch. Returns whether it did.
   bool send_repair(const SegmentView& view, const StreamState& head, std::int64_t now_ns) noexcept;
 
  private:
-  static constexpr std::size_t kMaxWaitingCount = 256;
-
-  // A unicast request whose first update this host lacks. Its host asks another server at end_ns.
-  struct WaitingRequest {
-    std::uint32_t host_index = 0;
-    std::int64_t end_ns = 0;
-    RequestMessage request;
-  };
-
-  void schedule_request(const StreamState& head, std::uint32_t host_index, const RequestMessage& request,
-                        std::int64_t now_ns) noexcept;
   [[nodiscard]] const RepairHistory::Entry* find_copy(const StreamState& head, std::uint64_t sequence) const noexcept {
     const RepairHistory::Entry* const entry = history_.find_entry(sequence);
     return entry != nullptr && entry->ring_position >= head.install_ring_position ? entry : nullptr;
@@ -66,7 +52,6 @@ class RepairService {
   std::vector<std::int64_t> next_pending_times_ns_;  // By host index.
   std::uint64_t requested_end_ = 0;
   bool is_unicast_;
-  std::vector<WaitingRequest> waiting_requests_;
 };
 
 }  // namespace furlong

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "core/no_time.hpp"
@@ -42,10 +43,6 @@ class SendScheduler {
     return hosts_[host_index].ranges.contains({item, item + 1});
   }
 
-  [[nodiscard]] bool has_request(std::uint32_t host_index) const noexcept {
-    return !hosts_[host_index].ranges.is_empty();
-  }
-
   // The next items below available_end, for the group or else for the next host in turn that is_allowed(host_index).
   template <typename IsAllowed>
   [[nodiscard]] std::optional<Job> find_job(std::uint64_t available_end, std::uint64_t max_size,
@@ -54,7 +51,8 @@ class SendScheduler {
       const Range& front = queue.ranges.get_ranges().front();
       return front.intersect({0, std::min(available_end, front.begin + max_size)});
     };
-    if (!shared_.ranges.is_empty() && !get_front(shared_).is_empty()) return Job{kRepairGroup, get_front(shared_)};
+    if (!std::exchange(is_group_deferred_, false) && !shared_.ranges.is_empty() && !get_front(shared_).is_empty())
+      return Job{kRepairGroup, get_front(shared_)};
     for (std::size_t step = 0; step < hosts_.size(); ++step) {
       last_host_index_ = last_host_index_ + 1 < hosts_.size() ? last_host_index_ + 1 : 0;
       const Queue& queue = hosts_[last_host_index_];
@@ -64,6 +62,8 @@ class SendScheduler {
     return std::nullopt;
   }
 
+  // The group took nothing, so the next job is for a host.
+  void defer_group() noexcept { is_group_deferred_ = true; }
   // Also for a multicast that another server sent.
   void complete(const Job& job, std::int64_t now_ns) noexcept;
   // Forgets `range` for every host. on_host(host_index) is called for each one that waited for it by unicast.
@@ -109,6 +109,7 @@ class SendScheduler {
 
   bool can_multicast_;
   bool has_requests_ = false;
+  bool is_group_deferred_ = false;
   Queue shared_;
   std::vector<Queue> hosts_;
   std::vector<MulticastReachability> reachabilities_;  // By host index.

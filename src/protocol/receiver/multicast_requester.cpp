@@ -1,4 +1,4 @@
-#include "protocol/receiver/requester.hpp"
+#include "protocol/receiver/multicast_requester.hpp"
 
 #include <utility>
 
@@ -10,7 +10,6 @@ constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
 // How many timeouts a server may answer "pending". It needs longer for a snapshot of its own than for a repair.
 constexpr std::int64_t kMaxPendingRepairTimeouts = 6;
 constexpr std::int64_t kMaxPendingSnapshotTimeouts = 25;
-constexpr std::int64_t kMaxEntryCopyNs = 60;  // Three times the measured time.
 constexpr std::size_t kMaxOutstandingCount = 64;
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 // Random loss rarely takes more attempts than this. Each further one doubles the timeout.
@@ -21,7 +20,8 @@ constexpr std::int64_t kPacedServerTimeoutNs = 100 * kMillisecondNs;
 
 }  // namespace
 
-Requester::Requester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay)
+MulticastRequester::MulticastRequester(const HostContext& context, ServerDirectory& servers,
+                                       const QueueDelayEstimator& queue_delay)
     : context_(context),
       servers_(servers),
       queue_delay_(queue_delay),
@@ -30,36 +30,52 @@ Requester::Requester(const HostContext& context, ServerDirectory& servers, const
   requests_.reserve(kMaxOutstandingCount);
 }
 
-void Requester::reset() noexcept {
+void MulticastRequester::reset() noexcept {
   requests_.clear();
   requested_end_ = 0;
   queued_since_ns_.reset();
   is_throttled_ = false;
 }
 
-bool Requester::is_queued() const noexcept {
+bool MulticastRequester::is_queued() const noexcept {
   return queue_delay_ns_ >= (is_paced() ? CongestionWindow::kMinQueueDelayNs : QueueDelayEstimator::kMaxNoiseNs);
 }
 
-void Requester::on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept {
+void MulticastRequester::on_repair_refused(bool is_queue_too_long, std::int64_t now_ns) noexcept {
   if (is_queue_too_long) window_.limit_to(0, now_ns);
   queue_avoidance_.set_enabled(is_paced(), now_ns);
 }
 
-void Requester::on_unverified(std::uint32_t host_index, std::uint64_t cookie) noexcept {
-  if (host_index != server_index_ || cookie == sent_cookie_) return;
-  for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
+void MulticastRequester::on_status(std::uint32_t host_index, const StatusMessage& status,
+                                   std::int64_t now_ns) noexcept {
+  if (status.reason == StatusReason::kRepairUnavailable) on_refusal(host_index, status, now_ns);
+  if (host_index != server_index_ || requests_.empty()) return;
+  if (status.reason == StatusReason::kUnverified && status.cookie != sent_cookie_) {
+    for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
+  }
+  if (status.reason == StatusReason::kPending) server_timeout_.on_pending();
+  if (status.reason == StatusReason::kQueued && first_hole_ == 0) on_queued(now_ns);
 }
 
-void Requester::on_pending(std::uint32_t host_index, std::uint64_t entry_count) noexcept {
-  if (host_index != server_index_) return;
-  const auto count = static_cast<std::int64_t>(std::min<std::uint64_t>(entry_count, context_.config.max_instruments));
-  server_timeout_.on_pending(count * kMaxEntryCopyNs);
+void MulticastRequester::on_refusal(std::uint32_t host_index, const StatusMessage& status,
+                                    std::int64_t now_ns) noexcept {
+  if (status.header.epoch != epoch_ || first_hole_ == 0 || first_hole_ > status.unavailable_sequence) return;
+  // The server may have lately taken a snapshot, or have a smaller ring, and another may reach further back.
+  if (status.next_sequence - first_hole_ < servers_.get_max_ring_slots()) {
+    if (std::exchange(refused_sequence_, first_hole_) != first_hole_) refusing_hosts_.reset();
+    if (!refusing_hosts_[host_index]) {
+      refusing_hosts_[host_index] = true;
+      servers_.report_failure(host_index, now_ns);
+      return reset();
+    }
+    // It answers a request that was in flight, unless every other server has failed or refused since.
+    if (servers_.select_server(now_ns) != host_index) return;
+  }
+  unavailable_sequence_ = first_hole_;
 }
 
 // The wait is bounded, because a server can answer while all of its chunks are lost.
-void Requester::on_queued(std::uint32_t host_index, std::int64_t now_ns) noexcept {
-  if (host_index != server_index_ || requests_.empty()) return;
+void MulticastRequester::on_queued(std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   const std::uint64_t bytes_per_second =
       std::min(config.host_repair_bytes_per_second, config.total_repair_bytes_per_second / config.hosts.size());
@@ -69,7 +85,11 @@ void Requester::on_queued(std::uint32_t host_index, std::int64_t now_ns) noexcep
   if (is_throttled_) server_timeout_.restart(now_ns);
 }
 
-void Requester::on_progress(std::uint32_t host_index, const Range& items, std::int64_t now_ns) noexcept {
+void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, bool is_new,
+                                  std::int64_t now_ns) noexcept {
+  // A server that has refused the first hole stays failed, although it repairs later ones.
+  if (!refusing_hosts_[host_index] || refused_sequence_ != first_hole_) servers_.on_repair(host_index);
+  if (!is_new) return;
   queued_since_ns_.reset();
   bool follows_bulk_data = false;
   for (OutstandingRequest& request : requests_) {
@@ -92,72 +112,43 @@ void Requester::on_progress(std::uint32_t host_index, const Range& items, std::i
   }
 }
 
-bool Requester::check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
+void MulticastRequester::check_server(std::int64_t max_pending_timeouts, std::int64_t now_ns) noexcept {
   if (requests_.empty()) {
     server_index_ = servers_.select_server(now_ns);
-    server_timeout_.restart(now_ns);
-    return false;
+    return server_timeout_.restart(now_ns);
   }
   const std::int64_t timeout_ns = servers_.get_timeout_ns(server_index_) + queue_delay_ns_ +
                                   (is_paced() || is_throttled_ ? kPacedServerTimeoutNs : 0);
-  if (!server_timeout_.check_failure(timeout_ns, max_pending_timeouts, now_ns)) return false;
+  if (!server_timeout_.check_failure(timeout_ns, max_pending_timeouts, now_ns)) return;
   queued_since_ns_.reset();
   is_throttled_ = false;
   servers_.report_failure(server_index_, now_ns);
   server_index_ = servers_.select_server(now_ns);
   context_.counters[Counter::kServerFailovers].add();
   for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
-  return true;
 }
 
-void Requester::poll_repairs(const Epoch& epoch, const RangeSet& held, const Range& expected,
-                             bool may_displace_live_data, std::int64_t now_ns) noexcept {
-  if (expected.is_empty() || servers_.get_servers().empty()) {
-    finish_transfer();
-    return;
-  }
-  queue_delay_ns_ = queue_delay_.get_upstream_delay_ns(now_ns);
-  check_server(kMaxPendingRepairTimeouts, now_ns);
-  // Under steady loss some request is always outstanding, and a slow or lossy server must be left all the same.
-  if (!requests_.empty() && requests_.front().is_answered && !requests_.front().is_bulk()) {
-    server_index_ = servers_.select_server(now_ns);
-  }
-  Transfer transfer{{{.type = MessageType::kRepairRequest, .epoch = epoch}}, held, expected, kTypicalPackedUpdateSize};
-  if (is_paced())
-    window_.fit_backlog(transfer.get_missing_size(expected), may_displace_live_data ? get_round_trip_ns() : 0);
-  poll_transfer(transfer, now_ns);
-}
-
-void Requester::poll_snapshot(const Epoch& epoch, SnapshotAssembler& assembler, std::uint64_t minimum_sequence,
-                              std::int64_t now_ns) noexcept {
+void MulticastRequester::poll(Transfer& transfer, std::int64_t now_ns) noexcept {
   if (servers_.get_servers().empty()) return;
   // Without an overrun, the delay is probably the sender's backlog, which chunks do not share.
-  queue_delay_ns_ = is_paced() ? queue_delay_.get_upstream_delay_ns(now_ns) : 0;
+  queue_delay_ns_ = transfer.is_repair() || is_paced() ? queue_delay_.get_upstream_delay_ns(now_ns) : 0;
   has_loss_ = queue_avoidance_.check_congestion(queue_delay_ns_, now_ns) || has_loss_;
-  if (check_server(kMaxPendingSnapshotTimeouts, now_ns) && assembler.get_position()) {
-    assembler.forget_server();
-    // Possibly no server that still runs has reached the snapshot.
-    if (has_left_pending_server()) {
-      assembler.reset();
-      reset();
+  check_server(transfer.is_repair() ? kMaxPendingRepairTimeouts : kMaxPendingSnapshotTimeouts, now_ns);
+  if (transfer.is_repair()) {
+    epoch_ = transfer.message.header.epoch;
+    first_hole_ = transfer.expected.begin;
+    // Under steady loss some request is always outstanding, and a slow or lossy server must be left all the same.
+    if (!requests_.empty() && requests_.front().is_answered && !requests_.front().is_bulk())
+      server_index_ = servers_.select_server(now_ns);
+    if (is_paced()) {
+      window_.fit_backlog(transfer.get_missing_size(transfer.expected),
+                          transfer.may_displace_live_data ? get_round_trip_ns() : 0);
     }
-  }
-  Transfer transfer{{.header = {.type = MessageType::kSnapshotRequest, .epoch = epoch},
-                     .minimum_sequence = minimum_sequence,
-                     .base = assembler.get_base()},
-                    assembler.get_received(),
-                    {0, context_.config.max_instruments},
-                    kTypicalEncodedStateSize};
-  if (const std::optional<StreamPosition>& position = assembler.get_position()) {
-    server_index_ = assembler.get_server_index().value_or(server_index_);  // Another would have to build a snapshot.
-    transfer.message.minimum_sequence = assembler.get_next_sequence();
-    transfer.message.snapshot_sequence = position->next_sequence;
-    transfer.expected = get_entry_range(*position);
   }
   poll_transfer(transfer, now_ns);
 }
 
-void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept {
+void MulticastRequester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept {
   item_size_ = transfer.item_size;
   std::erase_if(requests_, [&](const OutstandingRequest& request) {
     return transfer.present.contains(request.range.intersect(transfer.expected));
@@ -176,12 +167,12 @@ void Requester::poll_transfer(Transfer& transfer, std::int64_t now_ns) noexcept 
     last.size = last.range.get_size() * transfer.item_size;
     last.is_repeat_due = transfer.present.contains({last.range.end - 1, last.range.end});
   }
-  if (!server_timeout_.is_server_busy(now_ns)) repeat_requests(transfer, now_ns);
+  repeat_requests(transfer, now_ns);
   if (std::exchange(has_loss_, false) && is_queued()) window_.on_congestion(get_round_trip_ns(), now_ns);
   if (now_ns >= next_request_ns_) add_requests(transfer, now_ns);
 }
 
-std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const noexcept {
+std::int64_t MulticastRequester::get_timeout_ns(const OutstandingRequest& request) const noexcept {
   const std::int64_t max_timeout_ns = servers_.get_timeout_ns(server_index_) + 2 * queue_delay_ns_;
   if (request.is_bulk()) return max_timeout_ns;
   const auto transfer_ns =
@@ -192,8 +183,8 @@ std::int64_t Requester::get_timeout_ns(const OutstandingRequest& request) const 
 
 // Most of a transfer is also missing if its server was preempted, or if this host joined a multicast late. Neither
 // costs live data.
-bool Requester::check_overrun(const Transfer& transfer, OutstandingRequest& request,
-                              std::int64_t now_ns) const noexcept {
+bool MulticastRequester::check_overrun(const Transfer& transfer, OutstandingRequest& request,
+                                       std::int64_t now_ns) const noexcept {
   if (live_loss_count_ == request.live_loss_count) return false;
   // A transfer below kMinOverrunSize would otherwise overrun the link at every attempt, and never be paced.
   const std::uint64_t missing_size = transfer.get_missing_size(request.range);
@@ -203,7 +194,7 @@ bool Requester::check_overrun(const Transfer& transfer, OutstandingRequest& requ
           transfer.get_missing_size({0, requested_end_}) > CongestionWindow::kMinOverrunSize);
 }
 
-void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
+void MulticastRequester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   std::uint32_t sent_count = 0;
   for (OutstandingRequest& request : requests_) {
     const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
@@ -238,7 +229,7 @@ void Requester::repeat_requests(Transfer& transfer, std::int64_t now_ns) noexcep
   }
 }
 
-void Requester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
+void MulticastRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   std::uint64_t outstanding_size = is_paced() ? transfer.get_missing_size({0, requested_end_}) : 0;
   for (std::uint32_t count = 0; count < kMaxRequestsPerPoll && requests_.size() < kMaxOutstandingCount; ++count) {
     OutstandingRequest request{.range = transfer.expected.intersect({requested_end_, kMaxSequence})};
@@ -252,15 +243,16 @@ void Requester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   }
 }
 
-bool Requester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
-                             std::int64_t now_ns) noexcept {
+bool MulticastRequester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
+                                      std::int64_t now_ns) noexcept {
   RequestMessage& message = transfer.message;
   const Range range = transfer.select_holes(request.range, max_size);
   const Range rest = request.range.intersect(transfer.expected).intersect({range.end, kMaxSequence});
   request = {range, transfer.get_missing_size(range), now_ns, request.attempt, live_loss_count_, request.lost_size};
 
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
-  message.attempt = std::max(request.attempt, message.snapshot_sequence != 0 || is_paced() ? 1U : 0U);
+  message.attempt =
+      std::max(request.attempt, (!transfer.is_repair() && !transfer.is_awaiting_first_chunk()) || is_paced() ? 1U : 0U);
   message.linger_ns = get_timeout_ns({.size = request.size}) / 2 - queue_delay_ns_;
   const auto send_to = [&](std::uint32_t host_index) {
     message.cookie = servers_.get_cookie(host_index);
