@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 
 #include "core/no_time.hpp"
 #include "protocol/cluster_config.hpp"
@@ -44,19 +45,18 @@ class StreamTransport final : public Transport {
   void clear_readable_flags() noexcept { readable_flags_ = {}; }
   // When the stream needs its next turn. kNoTimeNs: at once.
   [[nodiscard]] std::int64_t get_next_turn_ns() const noexcept {
-    const bool has_datagrams = readable_flags_ != Flags{} || !control_inbox_.is_empty() || !live_inbox_.is_empty();
+    const bool has_datagrams =
+        std::bit_cast<std::uint32_t>(readable_flags_) != 0 || !control_inbox_.is_empty() || !live_inbox_.is_empty();
     return has_datagrams ? kNoTimeNs : wait_end_ns_;
   }
   void begin_turn() noexcept { wait_end_ns_ = kNoTimeNs; }
 
  private:
-  using Flags = std::array<bool, kChannelCount>;
-
   StreamKey key_;
   StreamScheduler& scheduler_;
   PortMultiplexer& multiplexer_;
   Transport& groups_;
-  Flags readable_flags_{};  // Of the channels of groups_.
+  std::array<bool, kChannelCount> readable_flags_{};  // Of the channels of groups_.
   std::int64_t wait_end_ns_ = kNoTimeNs;
   StreamInbox control_inbox_;
   StreamInbox live_inbox_;  // With the unicast transport.
