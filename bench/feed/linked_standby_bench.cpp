@@ -108,7 +108,10 @@ void run_handler(Publisher& publisher, const Options& options, const Schedule& s
   double rate = 0;
   std::string takeover = "never";
   for (std::int64_t elapsed_ns = 0; elapsed_ns < kEndTimeNs;) {
-    elapsed_ns = schedule.get_elapsed_ns();
+    // A reading takes a third of an update's time at 10M/s. A handler has one for each datagram, not for each message.
+    if (schedule.get_due_ns(next_sequence + updates.size() - 1) > elapsed_ns ||
+        (next_sequence - 1) % 32 < updates.size())
+      elapsed_ns = schedule.get_elapsed_ns();
     if (elapsed_ns >= kFreezeTimeNs && result.was_active) break;
     if (elapsed_ns >= kFreezeTimeNs && publisher.is_active() && takeover == "never") {
       takeover = std::to_string((elapsed_ns - kFreezeTimeNs) / kMicrosecondNs);
@@ -179,7 +182,7 @@ void run_benchmark(const Options& options, const std::filesystem::path& director
     publishers.emplace_back(config, host.name);
     servers.emplace_back([node = make_recovery_node(config, host)](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) {
-        if (!node->poll()) node->wait();
+        if (!node->poll()) std::this_thread::sleep_for(std::chrono::microseconds(100));
       }
     });
   }

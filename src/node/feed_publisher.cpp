@@ -35,7 +35,7 @@ void FeedPublisher::poll_feed() {
   if (polled != nullptr) node_->admit_batch(*polled, now_ns);
   if (polled != nullptr || source_->has_backlog()) {
     node_->poll_if_due(now_ns);
-  } else if (!node_->poll() && !node_->run_deferred_work()) {
+  } else if (!node_->poll()) {
     idler_.wait();
   }
   if (node_->is_segment_removed()) throw std::runtime_error("the segment was removed: directory=" + host_.directory);

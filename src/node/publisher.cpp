@@ -30,20 +30,20 @@ class Publisher::Implementation : public PublisherNode {
   Implementation& operator=(const Implementation&) = delete;
   ~Implementation() {
     if (!is_sequenced_) return;
-    static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
+    static_cast<void>(admit_call([](FeedAdmission& admission, std::int64_t now_ns) {
       admission.publish_held_jump(now_ns);
       return PublishResult::kAccepted;
     }));
   }
 
-  template <auto Admit, typename Call>
-  PublishResult publish_sequenced(const Call& call, std::int64_t arrival_time_ns, std::size_t update_count) noexcept {
-    // A negative start would pass as a private session.
-    if (call.session_start_ns < 0) [[unlikely]]
-      return PublishResult::kInvalidSessionStart;
-    is_sequenced_ = true;
-    return admit_call(arrival_time_ns, update_count,
-                      [&](FeedAdmission& admission, std::int64_t now_ns) { return (admission.*Admit)(call, now_ns); });
+  PublishResult publish_sequenced(const FeedCall& call) noexcept {
+    return enter_sequenced(call.batch.session_start_ns) ? publish_call(call) : PublishResult::kInvalidSessionStart;
+  }
+
+  PublishResult load_snapshot(const FeedSnapshot& snapshot) noexcept {
+    if (!enter_sequenced(snapshot.session_start_ns)) return PublishResult::kInvalidSessionStart;
+    return admit_call(
+        [&](FeedAdmission& admission, std::int64_t now_ns) { return admission.admit_snapshot(snapshot, now_ns); });
   }
 
   PublishResult publish_unsequenced(std::span<const Update> updates, std::int64_t arrival_time_ns,
@@ -54,7 +54,7 @@ class Publisher::Implementation : public PublisherNode {
       return PublishResult::kInvalidSequence;
     }
     const PublishResult result =
-        publish_batch({private_session_, next_sequence_, feed_time_ns, arrival_time_ns, updates});
+        publish_call({{private_session_, next_sequence_, feed_time_ns, arrival_time_ns, updates}});
     if (result < PublishResult::kInvalidSequence)
       next_sequence_ += updates.size();  // After the others, nothing was published.
     // These follow from the cluster file, so they refuse every call.
@@ -65,7 +65,7 @@ class Publisher::Implementation : public PublisherNode {
   }
 
   void publish_feed_gap() noexcept {
-    static_cast<void>(admit_call(get_time_ns(), 0, [](FeedAdmission& admission, std::int64_t now_ns) {
+    static_cast<void>(admit_call([](FeedAdmission& admission, std::int64_t now_ns) {
       admission.report_loss(now_ns);
       return PublishResult::kAccepted;
     }));
@@ -74,6 +74,12 @@ class Publisher::Implementation : public PublisherNode {
   [[nodiscard]] bool is_in_forked_child() const noexcept { return getpid() != process_id_; }
 
  private:
+  // False for a negative start, which would pass as a private session.
+  [[nodiscard]] bool enter_sequenced(std::int64_t session_start_ns) noexcept {
+    is_sequenced_ = is_sequenced_ || session_start_ns >= 0;
+    return session_start_ns >= 0;
+  }
+
   pid_t process_id_ = getpid();
   std::int64_t private_session_ = make_private_session(generate_random_seed());
   std::uint64_t next_sequence_ = 1;
@@ -105,22 +111,22 @@ Publisher::~Publisher() {
 }
 
 PublishResult Publisher::publish_message(const FeedMessage& message) noexcept {
-  return implementation_->publish_sequenced<&FeedAdmission::admit_message>(message, message.arrival_time_ns,
-                                                                           message.updates.size());
+  const auto& [session_start_ns, sequence, feed_time_ns, arrival_time_ns, updates] = message;
+  return implementation_->publish_sequenced(
+      {{session_start_ns, sequence, feed_time_ns, arrival_time_ns, updates}, true});
 }
 
 PublishResult Publisher::publish_batch(const FeedBatch& batch) noexcept {
-  return implementation_->publish_sequenced<&FeedAdmission::admit_batch>(batch, batch.arrival_time_ns,
-                                                                         batch.updates.size());
+  return implementation_->publish_sequenced({batch});
 }
 
 PublishResult Publisher::publish_heartbeat(const FeedHeartbeat& heartbeat) noexcept {
-  return implementation_->publish_sequenced<&FeedAdmission::admit_heartbeat>(heartbeat, heartbeat.arrival_time_ns, 0);
+  const auto& [session_start_ns, next_sequence, feed_time_ns, arrival_time_ns] = heartbeat;
+  return implementation_->publish_sequenced({{session_start_ns, next_sequence, feed_time_ns, arrival_time_ns}});
 }
 
 PublishResult Publisher::load_snapshot(const FeedSnapshot& snapshot) noexcept {
-  return implementation_->publish_sequenced<&FeedAdmission::admit_snapshot>(snapshot, get_time_ns(),
-                                                                            snapshot.updates.size());
+  return implementation_->load_snapshot(snapshot);
 }
 
 bool Publisher::needs_snapshot() const noexcept { return implementation_->needs_snapshot(); }

@@ -10,11 +10,6 @@
 namespace furlong {
 namespace {
 
-// A scheduler's time slice at 10M updates/s, for which the follower may lose its CPU while it holds the lock.
-constexpr std::size_t kMaxQueuedUpdateCount = 1U << 16U;
-constexpr std::size_t kMaxQueuedBatchCount = 1U << 12U;
-// Each turn at the lock moves the core's cache lines between two CPUs.
-constexpr std::int64_t kQueueAdmissionIntervalNs = 40 * kMicrosecondNs;
 constexpr std::uint8_t kRepairRequest = 128;  // Beside those of the control pipe.
 
 }  // namespace
@@ -30,8 +25,7 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
              .is_replay = options.is_replay},
             get_time_ns()),
       loop_(host_.get_loop_context(), core_),
-      follower_(host_.get_loop_context(), core_),
-      feed_queue_(options.is_feed_shared ? FeedQueue(kMaxQueuedBatchCount, kMaxQueuedUpdateCount) : FeedQueue(0, 0)),
+      follower_(host_.get_loop_context(), core_, options.is_feed_shared),
       sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
@@ -54,48 +48,17 @@ PublisherNode::~PublisherNode() {
   if (is_active() && std::uncaught_exceptions() == 0) core_.announce_stop();  // An error is no clean stop.
 }
 
-PublishResult PublisherNode::publish_batch(const FeedBatch& batch) noexcept {
-  return admit_call(batch.arrival_time_ns, batch.updates.size(), [&](FeedAdmission& admission, std::int64_t now_ns) {
-    return admission.admit_batch(batch, now_ns);
-  });
-}
-
 void PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
-  has_deferred_work_ = true;
-  if (follower_.is_running() && feed_queue_.push_batch(batch)) return;
-  const std::unique_lock lock = follower_.lock_core();
-  admit_queue(now_ns);
-  admit_to_core(batch, now_ns);
-}
-
-inline void PublisherNode::admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept {
-  const PublishResult result = core_.get_admission().admit_batch(batch, now_ns);
+  const PublishResult result = admit_feed_call({batch}, now_ns, false);
   if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
     last_rejection_.store(result, std::memory_order_relaxed);
   }
 }
 
-inline void PublisherNode::admit_queue(std::int64_t now_ns) noexcept {
-  for (const FeedBatch& batch : feed_queue_.get_batches()) admit_to_core(batch, now_ns);
-  feed_queue_.clear();
-  queue_admission_ns_ = now_ns;
-}
-
-bool PublisherNode::run_deferred_work() noexcept {
-  if (!has_deferred_work_) return false;
-  follower_.try_use_core([&] {
-    if (!feed_queue_.get_batches().empty()) admit_queue(get_time_ns());
-    has_deferred_work_ = core_.advance_table();
-  });
-  return has_deferred_work_;
-}
-
 void PublisherNode::poll_if_due(std::int64_t now_ns) noexcept {
   begin_call();
-  if (!feed_queue_.get_batches().empty() && now_ns - queue_admission_ns_ >= kQueueAdmissionIntervalNs) {
-    follower_.try_use_core([&] { admit_queue(now_ns); });
-  }
-  if (follower_.is_running()) return;
+  if (follower_.is_running()) return follower_.try_admit_backlog();
+  const std::unique_lock lock = follower_.lock_core();
   loop_.poll_if_due(now_ns);
   start_follower();
 }
@@ -103,6 +66,7 @@ void PublisherNode::poll_if_due(std::int64_t now_ns) noexcept {
 bool PublisherNode::poll() noexcept {
   begin_call();
   if (follower_.is_running()) return false;
+  const std::unique_lock lock = follower_.lock_core();
   const bool has_work = loop_.poll();
   start_follower();
   return has_work;

@@ -3,7 +3,6 @@
 #include <atomic>
 
 #include "node/control_pipe.hpp"
-#include "node/feed_queue.hpp"
 #include "node/loop_progress.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
@@ -31,27 +30,24 @@ class PublisherNode {
   // An active publisher first ends the hold of a feed gap.
   ~PublisherNode();
 
-  // Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
+  PublishResult publish_call(const FeedCall& call) noexcept {
+    return admit_feed_call(call, estimate_time_ns(call.batch.arrival_time_ns, call.batch.updates.size()), true);
+  }
+  // For any other call. Runs admit(FeedAdmission&, now_ns), and then the periodic work if that is due.
   template <typename Admit>
-  PublishResult admit_call(std::int64_t arrival_time_ns, std::size_t update_count, Admit admit) noexcept {
-    const std::int64_t now_ns = estimate_time_ns(arrival_time_ns, update_count);
+  PublishResult admit_call(Admit admit) noexcept {
     begin_call();
     const std::unique_lock lock = follower_.lock_core();
+    const std::int64_t now_ns = get_time_ns();
+    follower_.get_queue().close();
     const PublishResult result = admit(core_.get_admission(), now_ns);
-    if (!lock) {
-      loop_.on_feed_message(now_ns);
-      start_follower();
-    }
+    if (!lock) finish_call(now_ns);
     return result;
   }
-  PublishResult publish_batch(const FeedBatch& batch) noexcept;
   bool poll() noexcept;
-  // For a caller that can tell when its feed is idle. It calls poll_if_due while the feed is not, and otherwise poll,
-  // and run_deferred_work if that had no work either.
-  // A standby may queue a batch of a shared feed until one of these calls, which then sets get_last_rejection.
+  // For a caller that can tell when its feed is idle. It calls poll_if_due while the feed is not, and otherwise poll.
   void admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   void poll_if_due(std::int64_t now_ns) noexcept;
-  bool run_deferred_work() noexcept;
   // Of admit_batch, apart from kOutOfSequence, which the monitor logs if it persists. Any thread may call it.
   [[nodiscard]] PublishResult get_last_rejection() const noexcept {
     return last_rejection_.load(std::memory_order_relaxed);
@@ -84,23 +80,41 @@ class PublisherNode {
       core_.on_hosts_changed(get_time_ns());
     }
   }
-  void admit_to_core(const FeedBatch& batch, std::int64_t now_ns) noexcept;
-  void admit_queue(std::int64_t now_ns) noexcept;
+  PublishResult admit_feed_call(const FeedCall& call, std::int64_t now_ns, bool should_poll) noexcept {
+    if (should_poll) begin_call();
+    if (follower_.is_running() && follower_.get_queue().push_call(call, now_ns)) return PublishResult::kAccepted;
+    const std::unique_lock lock = follower_.lock_core();
+    const PublishResult result = call.admit_to(core_.get_admission(), now_ns);
+    if (lock) {
+      follower_.get_queue().follow_call(call, result, core_.get_admission());
+    } else if (should_poll) {
+      finish_call(now_ns);
+    }
+    return result;
+  }
+  void finish_call(std::int64_t now_ns) noexcept {
+    loop_.on_feed_message(now_ns);
+    start_follower();
+  }
   void serve_requests() noexcept;
   void run_periodic_task(bool notifies_supervisor) noexcept;
 
   // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
   // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
+  // Behind a backlog, a few short calls whose arrival times are as close share a reading.
   std::int64_t estimate_time_ns(std::int64_t arrival_time_ns, std::size_t update_count) noexcept {
     constexpr std::int64_t kMaxEstimateNs = 5 * kMicrosecondNs;
     constexpr std::uint32_t kMaxEstimateCount = 64;
-    constexpr std::uint32_t kMaxBacklogCount = 8;  // Of calls, and of the updates of each.
+    constexpr std::uint32_t kMaxBacklogCount = 16;  // Of calls, and of the updates of each.
     ++estimate_count_;
-    if ((arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs ||
-         (!is_active() && estimate_count_ < kMaxBacklogCount && update_count <= kMaxBacklogCount)) &&
-        arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount) [[likely]] {
+    const bool is_close =
+        arrival_time_ns > clock_reading_ns_ - kMaxEstimateNs
+            ? arrival_time_ns < clock_reading_ns_ + kMaxEstimateNs && estimate_count_ < kMaxEstimateCount
+            : arrival_time_ns < reading_arrival_ns_ + kMaxEstimateNs && estimate_count_ < kMaxBacklogCount &&
+                  update_count <= kMaxBacklogCount;
+    if (is_close) [[likely]]
       return std::max(arrival_time_ns, clock_reading_ns_);
-    }
+    reading_arrival_ns_ = std::min(arrival_time_ns, kMaxTimeNs);
     estimate_count_ = 0;
     return clock_reading_ns_ = get_time_ns();
   }
@@ -111,11 +125,9 @@ class PublisherNode {
   PublisherCore core_;
   PublisherLoop loop_;
   StreamFollower follower_;
-  FeedQueue feed_queue_;
-  std::int64_t queue_admission_ns_ = kNoTimeNs;
-  bool has_deferred_work_ = false;
   std::atomic<PublishResult> last_rejection_ = PublishResult::kAccepted;
   std::int64_t clock_reading_ns_ = kNoTimeNs;
+  std::int64_t reading_arrival_ns_ = kNoTimeNs;  // Of the call that took that reading.
   std::uint32_t estimate_count_ = 0;
   std::atomic<std::uint8_t> requests_ = 0;
   std::atomic<bool> is_constructed_ = false;

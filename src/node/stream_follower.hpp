@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "node/feed_queue.hpp"
 #include "os/two_thread_lock.hpp"
 #include "protocol/publisher/publisher_core.hpp"
 #include "protocol/receiver/receiver_loop.hpp"
@@ -12,29 +13,35 @@ namespace furlong {
 // Runs a standby's receiver and election on the sender thread, which is otherwise idle. Its host's readers and its
 // takeover then do not depend on how often, or how fast, the feed's thread calls.
 //
-// From start until it has taken over, the two threads share the PublisherCore under a lock that no system call holds,
-// and only this one uses the transport. At all other times the feed's thread owns both, and needs no lock.
+// From start until it has taken over, this thread owns the transport and the PublisherCore, and the feed's thread
+// passes it a FeedQueue. For a call that the queue does not take, the feed's thread borrows the core under a lock that
+// no system call holds. At all other times the feed's thread owns both, and needs no lock.
 class StreamFollower {
  public:
-  StreamFollower(const LoopContext& context, PublisherCore& core)
-      : core_(core), loop_(context, *this, core.get_receiver()) {}
+  StreamFollower(const LoopContext& context, PublisherCore& core, bool is_feed_shared)
+      : core_(core),
+        queue_(context.config, kQueueCapacity, is_feed_shared),
+        loop_(context, *this, core.get_receiver()) {}
 
   // For the feed's thread.
   void start() noexcept {
+    queue_.close();
     publish_status();
     is_running_.store(true, std::memory_order_release);
   }
   [[nodiscard]] bool is_running() const noexcept { return is_running_.load(std::memory_order_acquire); }
+  [[nodiscard]] FeedQueue& get_queue() noexcept { return queue_; }
+  // The core then has every call. The last ones can have been queued during the takeover.
   [[nodiscard]] std::unique_lock<TwoThreadLock> lock_core() noexcept {
-    return is_running() ? std::unique_lock(lock_) : std::unique_lock<TwoThreadLock>();
+    auto lock = is_running() ? std::unique_lock(lock_) : std::unique_lock<TwoThreadLock>();
+    if (!queue_.is_empty()) [[unlikely]]
+      queue_.admit_calls(core_.get_admission());
+    return lock;
   }
-  // Runs work() on the core, and returns true, unless that would have to wait for the other thread.
-  template <typename Work>
-  bool try_use_core(Work work) noexcept {
-    const auto lock = is_running() ? std::unique_lock(lock_, std::try_to_lock) : std::unique_lock<TwoThreadLock>();
-    if (lock.mutex() != nullptr && !lock.owns_lock()) return false;
-    work();
-    return true;
+  // Relieves the other thread of the queued calls if it is behind, and is in a system call.
+  void try_admit_backlog() noexcept {
+    if (queue_.get_update_count() < kMinBacklogCount) return;
+    if (const std::unique_lock lock(lock_, std::try_to_lock); lock) queue_.admit_calls(core_.get_admission());
   }
   [[nodiscard]] StandbyReadiness get_readiness() const noexcept {
     return is_running() ? readiness_.load(std::memory_order_relaxed) : core_.get_readiness();
@@ -54,6 +61,9 @@ class StreamFollower {
   friend class ReceiverLoop<StreamFollower>;
   friend struct LoopContext;
 
+  // A scheduler's time slice at 10M updates/s, for which this thread may lose its CPU.
+  static constexpr std::uint64_t kQueueCapacity = 1U << 16U;
+  static constexpr std::uint64_t kMinBacklogCount = 1024;  // More than arrive between two of its polls at that rate.
   // An idle pass that took the lock would move the core's cache lines away from the feed's thread.
   static constexpr std::int64_t kIdleLockIntervalNs = 10 * kMicrosecondNs;
 
@@ -73,9 +83,10 @@ class StreamFollower {
     const std::scoped_lock lock(lock_);
     return core_.write_held_updates(now_ns);
   }
-  void poll(std::int64_t now_ns) noexcept {
+  void poll(std::int64_t /*now_ns*/) noexcept {
     const std::scoped_lock lock(lock_);
-    core_.poll(now_ns);
+    queue_.admit_calls(core_.get_admission());
+    core_.poll(get_time_ns());
     publish_status();
   }
   void publish_status() noexcept {
@@ -88,6 +99,7 @@ class StreamFollower {
   std::atomic<bool> is_running_ = false;
   std::atomic<StandbyReadiness> readiness_ = StandbyReadiness::kNoStream;
   std::atomic<std::uint64_t> reset_count_ = 0;
+  FeedQueue queue_;
   alignas(128) TwoThreadLock lock_;                 // Apart from is_running_, which an idle follower loads in a loop.
   alignas(128) ReceiverLoop<StreamFollower> loop_;  // The feed's thread does not read from here on.
   std::int64_t next_idle_lock_ns_ = kNoTimeNs;

@@ -17,8 +17,6 @@ TEST_F(SharedFeed, DifferingUpdateThatASnapshotSkippedIsNotPublished) {
   const auto send_trades = [&](int duration_ms, int trades_per_ms) {
     for (int count = 0; count < duration_ms; ++count, run_for(kMillisecondNs)) {
       for (int index = 0; index < trades_per_ms; ++index) send_message({make_trade(0, 1, {100, 1})});
-      while (get_publisher(kStandby).advance_table()) {
-      }
     }
   };
   drop_datagrams(1U << kPrimary, 1U << kStandby, 40 * kMillisecondNs);

@@ -22,12 +22,6 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
       is_feed_shared_(is_feed_shared) {}
 
-bool StandbyState::is_catching_up() const noexcept {
-  const std::uint64_t own = retained_.get_sequences().end;
-  const std::uint64_t stream = writer_.get_state().get_feed_position().next_sequence;
-  return std::max(own, stream) - std::min(own, stream) > kMinCatchUpDistance && is_segment_usable();
-}
-
 void StandbyState::replay_updates(std::uint64_t max_count) noexcept {
   for (std::uint64_t count = std::min(max_count, get_pending_count()); count != 0;) {
     const auto batch = std::span(batch_).first(std::min<std::uint64_t>(batch_.size(), count));

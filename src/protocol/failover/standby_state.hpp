@@ -28,14 +28,11 @@ class StandbyState {
     if (get_pending_count() + run.updates.size() > retained_.get_capacity()) [[unlikely]]
       return apply_overflowing_run(run, origin_time_ns);
     retained_.append(run, origin_time_ns);
-    if (!is_feed_shared_ && get_pending_count() >= kTableBatchSize && !is_catching_up())
-      advance_table(run.updates.size());
   }
-  // With a shared feed it is called only while idle, since the table would take a third of a burst's time. Returns
-  // whether it did any work.
-  bool advance_table(std::uint64_t extra_count = 0) noexcept {
+  // For idle time, since the table would take a third of a burst's. Returns whether it did any work.
+  bool advance_table() noexcept {
     if (get_pending_count() < kTableBatchSize) return false;
-    replay_updates(kTableBatchSize + extra_count);
+    replay_updates(kTableBatchSize);
     return true;
   }
   // It also ends the retained feed.
@@ -84,8 +81,6 @@ class StandbyState {
 
   // The retained updates that the table lacks.
   [[nodiscard]] std::uint64_t get_pending_count() const noexcept { return retained_.get_indexes().end - table_index_; }
-  // The table is a quarter of a standby's work, so it waits while feed and stream are far apart.
-  [[nodiscard]] bool is_catching_up() const noexcept;
   void replay_updates(std::uint64_t max_count) noexcept;
   void skip_by_copying() noexcept;
   // For updates that would overwrite pending ones.

@@ -31,13 +31,12 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
-    return role_ == Role::kFollowing && receiver_.on_live_socket_drained(now_ns);
+    return role_ == Role::kFollowing && (receiver_.on_live_socket_drained(now_ns) || standby_.advance_table());
   }
   bool write_held_updates(std::int64_t now_ns) noexcept {
     return role_ == Role::kFollowing && receiver_.write_held_updates(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
-  bool advance_table() noexcept { return !is_active() && standby_.advance_table(); }
   // The request expires after a second, unless is_persistent.
   void request_handover(std::int64_t now_ns, bool is_persistent = false) noexcept;
   // Tells the hosts that the stream ends cleanly. It must be the last call.
