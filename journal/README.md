@@ -82,6 +82,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [What a standby starts its epoch from](standby-state.md)
 - [A standby's roles, election and threads](standby-roles.md)
 - [A linked standby that keeps up](linked-standby.md)
+- [An election by measured delays](measured-election.md)
+- [A standby's handler queues its calls](feed-queue.md)
 - [Slack for a standby, and for its restart](standby-throughput.md)
 - [A mirroring standby that keeps up](deployed-form.md)
 - [A standby that is paused often, or sleeps](paused-standby.md)

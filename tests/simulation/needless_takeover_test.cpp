@@ -33,6 +33,49 @@ TEST_F(NeedlessTakeover, LaterSnapshotOfTheStandbyCausesNone) {
   EXPECT_EQ(hosts_[kStandby]->get_counters()[Counter::kTakeovers].get(), 0U);
 }
 
+TEST_F(NeedlessTakeover, ActivePublisherAdoptsAGenerationThatOnlyTheStandbyKnows) {
+  get_publisher(kStandby).start_generation(hosts_[kStandby]->read_time_ns());
+  send_openings_for(300 * kMillisecondNs, 101);
+  EXPECT_EQ(hosts_.back()->get_position().feed_generation,
+            get_publisher(kStandby).get_admission().get_version().generation);
+  EXPECT_TRUE(get_publisher(kStandby).is_ready());
+  EXPECT_EQ(get_fresh_bid(), 101);
+}
+
+void retain_few_updates(ClusterConfig& config) { config.retained_feed_updates = 16; }
+using ShortRetention = FailoverFixture<retain_few_updates>;
+
+TEST_F(ShortRetention, LateStandbyDoesNotOfferATableThatCannotBeCopied) {
+  world_.truth.allows_feed_gaps = true;
+  delay_feed(kStandby, 8 * kMillisecondNs);
+  world_.run_for(100 * kMillisecondNs);
+  lose_feed_messages(kPrimary);
+  for (int count = 0; count < 5; ++count) {
+    world_.run_for(200 * kMillisecondNs);
+    world_.hosts[kPrimary]->writer_thread.paused_until_ns =
+        world_.now_ns + 9 * kMillisecondNs;  // The standby draws level.
+  }
+  EXPECT_EQ(get_count(kStandby, Counter::kTakeovers), 0U) << world_.log;
+}
+
+class UnsequencedQuietMarket
+    : public FailoverFixture<keep_config, FaultKind::kUnsequencedFeed, FaultKind::kUntimedHeartbeats> {
+ protected:
+  UnsequencedQuietMarket() { world_.truth.allows_feed_gaps = true; }
+};
+
+TEST_F(UnsequencedQuietMarket, PublishersThatNoHostCanFollowStopReplacingEachOther) {
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 35 * kMillisecondNs);
+  world_.run_for(40 * kMillisecondNs);
+  world_.quiet_market_end_ns = kNeverNs;
+  for (const auto& [source, destination] : {std::pair(kPrimary, kStandby), std::pair(kStandby, kPrimary)})
+    world_.network.impair({kNeverNs, 1U << source, 1U << destination, Impairment::kAll, 100});
+  world_.run_for(1500 * kMillisecondNs);
+  const std::uint64_t takeover_count = get_total(Counter::kTakeovers);
+  world_.run_for(2 * kSecondNs);
+  EXPECT_EQ(get_total(Counter::kTakeovers), takeover_count) << world_.log;
+}
+
 void use_unicast_and_a_short_timeout(ClusterConfig& config) {
   config.transport = TransportKind::kUnicast;
   config.max_age_ns = 20 * kMillisecondNs;

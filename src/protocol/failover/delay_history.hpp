@@ -8,7 +8,7 @@
 
 namespace furlong {
 
-// By how much a publisher has fallen behind its feed in the last 8 s, as the active one or as a standby. A constant
+// By how much a publisher has fallen behind its feed in the last 32 s, as the active one or as a standby. A constant
 // delay does not count.
 class DelayHistory {
  public:
@@ -34,7 +34,7 @@ class DelayHistory {
  private:
   static constexpr std::int64_t kIntervalNs = 500 * kMillisecondNs;
 
-  std::array<std::int64_t, 16> maxima_ns_{};  // The first is that of the interval from start_ns_.
+  std::array<std::int64_t, 64> maxima_ns_{};  // The first is that of the interval from start_ns_.
   std::int64_t start_ns_ = 0;
   std::int64_t age_ns_ = INT64_MAX;
   std::int64_t min_age_ns_ = INT64_MAX;  // From the last sample before start_ns_ on.

@@ -68,7 +68,8 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   const std::uint32_t cutoff_level = stream.has_quorum || level == 0 ? 0 : kLongLevel;
   const bool is_observable = stream.has_epoch && stream.has_quorum && !candidate.has_missed_epoch;
   const bool has_stopped = candidate.is_in_epoch || (is_observable && stream.silence_ns >= timeout_ns);
-  const std::uint32_t silence_level = has_stopped ? 0 : std::max(std::min(level, kShortLevel), cutoff_level);
+  const std::uint32_t silence_level =
+      has_stopped ? 0 : std::max(candidate.is_late ? level : std::min(level, kShortLevel), cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
   if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, level > 1 ? cutoff_level : 0);
   if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);

@@ -55,6 +55,10 @@ class RetainedFeed {
   [[nodiscard]] const Entry& get_entry(std::uint64_t index) const noexcept {
     return entries_.get_data()[index & (capacity_ - 1)];
   }
+  // Of the update half a capacity before the end, or kNoTimeNs if there have been fewer.
+  [[nodiscard]] std::int64_t find_middle_origin_ns() const noexcept {
+    return end_index_ < capacity_ / 2 ? kNoTimeNs : get_entry(end_index_ - capacity_ / 2).origin_time_ns;
+  }
   // The messages of which it has every update.
   [[nodiscard]] Range get_sequences() const noexcept {
     const std::uint64_t begin = get_indexes().begin;

@@ -397,6 +397,12 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
     if (now_ns >= next_table_read_ns_ && standby_.reconcile_tables())
       next_table_read_ns_ = now_ns + kTableReadIntervalNs;
   }
+  // The active publisher can have started after a reset that no segment has.
+  if (highest_generation_ > writer_.get_state().feed_generation && receiver_.is_synchronized() &&
+      now_ns >= next_host_probe_ns_) {
+    next_host_probe_ns_ = now_ns + get_announcement_interval_ns(config);
+    announce_to_publishers(context_, std::nullopt, {highest_epoch_, highest_generation_}, true);
+  }
 
   const StandbyStatus status = get_standby_status(now_ns);
   StreamHealth health = monitor_.measure_health(status, now_ns);
@@ -411,6 +417,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_backlog_full = !health.is_ahead && standby_.get_backlog_size() > standby_.get_max_write_count() / 2,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
+      .is_late = status.feed_arrival_ns - status.feed_origin_ns > config.max_age_ns,
       .is_first_publisher = earlier_count == 0,
       // A removed publisher no longer counts, though it may be the root.
       .rank = std::max<std::int64_t>(
@@ -443,10 +450,10 @@ void PublisherCore::measure_feed_lag(std::int64_t now_ns) noexcept {
 StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexcept {
   const std::int64_t timeout_ns = get_election_timeout_ns(context_.config);
   const FeedTimes& times = admission_.get_times();
-  const bool can_be_copied = receiver_.is_synchronized() && !monitor_.has_stated_loss() &&
-                             standby_.is_segment_verified() &&
-                             writer_.get_state().get_feed_position().next_sequence <
-                                 admission_.get_position().next_sequence + context_.config.retained_feed_updates / 2;
+  // A timely publisher can copy its table only if its retained feed reaches back by this standby's delay.
+  const bool can_be_copied =
+      receiver_.is_synchronized() && !monitor_.has_stated_loss() && standby_.is_segment_verified() &&
+      standby_.get_retained_feed().find_middle_origin_ns() <= times.origin_ns - admission_.get_excess_delay_ns();
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
           .feed_origin_ns = times.origin_ns,
