@@ -16,7 +16,18 @@ With a backlog it took 10 ns an update, and 6.3 with `updates_only`, against a p
 | The first two changes, in other minutes | 11.3 to 12.1 | 9.5 to 13.9 | 4.5 to 7.1 | 4.7 to 4.8 |
 | All three | 9.4 to 12.2 | 12.2 to 13.8 | 6.9 to 7.5 | 8.3 to 8.8 |
 
-The third change's own gain is within that noise. What remains is the table (a third), the copy and its check, the loop over the copies, and the callbacks' loop with its test of validity (a sixth each).
+The third change's own gain is within that noise.
+
+After its first feed gap, a stream had tested each update's validity forever, and an unsequenced feed begins with one. The check of the segment now ends that once no instrument is invalid.
+Seven alternating runs on the same machine, as minimum, median and maximum:
+
+| Build | Single updates | `updates_only` | Also spans |
+|---|---|---|---|
+| Before | 11.0, 16.6, 18.5 | 9.5, 9.9, 12.1 | 6.8, 8.8, 12.5 |
+| The three changes | 10.9, 11.8, 14.8 | 5.3, 8.0, 9.0 | 6.1, 8.8, 10.0 |
+| Also no test of validity | 8.5, 9.4, 10.9 | 4.9, 6.7, 7.2 | 5.0, 7.2, 9.4 |
+
+What remains is the table, for about 3 ns, and in equal parts the copy with its check, the loop over the copies, and the callbacks' loop.
 
 ## A host of `full-scale`
 

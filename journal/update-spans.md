@@ -38,5 +38,4 @@ Python's `read_batch`, with 16 instruments, takes 34.0 to 34.5 ns an update, and
 
 ## What stands in the way
 
-Of the remaining 6.3 ns, about 2 are the validity test, which a stream never leaves after its first feed gap; a count of invalid instruments would end it. The
-rest is the copy and checksum of each slot, and the passes over the batch. Near the writer a reader takes 24 ns an update, mostly for each poll's own steps. That is unchanged.
+[A later entry](reader-cost.md) reduces the remaining 6.3 ns. Near the writer a reader takes 24 ns an update, mostly for each poll's own steps. That is unchanged.

@@ -275,9 +275,10 @@ std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept 
   const UpdateKind kind = record.update.kind;
   state_.next_sequence = record.sequence;  // Accounts for skipped slots, also if this record is not consumed.
   if (kind == kInterruptRecord) return GapCause::kHostRecovery;
-  if (kind == UpdateKind::kDefinition && planner_.get_slot_count() >= kSymbolPrefetchDistance &&
-      !table_.is_filtered() && table_.get_handle(record.update.instrument_id) == InstrumentTable::kNone) {
-    prefetch_later_symbols();
+  if (kind == UpdateKind::kDefinition && !table_.is_filtered() &&
+      table_.get_handle(record.update.instrument_id) == InstrumentTable::kNone) {
+    if (planner_.get_slot_count() >= kSymbolPrefetchDistance) prefetch_later_symbols();
+    if (state_.feed_gap.sequence != 0) batch.is_all_valid = false;  // Its status may have been missed.
   }
   if (kind == UpdateKind::kDefinition && !table_.accept_definition(record.update)) return GapCause::kSymbolChange;
   state_.advance(record);

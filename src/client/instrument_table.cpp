@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <utility>
 
 #include "core/unaligned.hpp"
@@ -117,6 +118,12 @@ bool InstrumentTable::prepare_handles(std::size_t added_count, std::size_t max_s
   if (required_count <= capacity_) return true;
   if (growth_.capacity < required_count) begin_growth(std::max(2 * capacity_, required_count), is_in_steps);
   return advance_growth(max_step_count);
+}
+
+bool InstrumentTable::has_invalid_handles() const noexcept {
+  const std::span words = std::span(invalid_handle_words_).first(instruments_.size() / 64);
+  const std::uint64_t last_mask = (std::uint64_t{1} << (instruments_.size() % 64)) - 1;
+  return (invalid_handle_words_[words.size()] & last_mask) != 0 || std::ranges::any_of(words, std::identity());
 }
 
 void InstrumentTable::set_all_handles_invalid(bool is_invalid) noexcept {

@@ -31,6 +31,7 @@ class InstrumentTable {
   [[nodiscard]] std::size_t get_instrument_count() const noexcept { return instruments_.size(); }
 
   [[nodiscard]] detail::InvalidHandles get_invalid_handles() noexcept { return {invalid_handle_words_.data()}; }
+  [[nodiscard]] bool has_invalid_handles() const noexcept;
   void set_all_handles_invalid(bool is_invalid) noexcept;
 
   // With a filter. Its max_key is max_instruments + 1.

@@ -81,6 +81,12 @@ void SubscriberCore::apply_max_age(const SegmentGeometry& geometry) noexcept {
     if (!gap_cause_ && view->is_slot_blocked(reader_.get_awaited_position(), segment_.get_checked_cursor()))
       gap_cause_ = GapCause::kLapped;
   }
+  // Once the feed has restated every instrument, deliveries need no test of their validity.
+  if (!batch_.is_all_valid && !batch_.is_conflating && !table_.is_filtered() && !gap_cause_ &&
+      !table_.has_invalid_handles()) {
+    table_.set_all_handles_invalid(false);
+    batch_.is_all_valid = true;
+  }
   try {
     const StreamState* const reader_state = recovery_.has_used_segment() ? &reader_.get_state() : nullptr;
     if (segment_.check_segment(now_ns, batch_.status == Status::kLive, reader_state)) adopt_segment();
@@ -348,6 +354,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
   if (!cause) return PollStep::kDone;
   if (cause == GapCause::kSymbolChange) return change_symbol();
   table_.set_all_handles_invalid(true);
+  batch_.is_all_valid = false;
   batch_.open_event_sequence = detail::PollBatch::kNoOpenEvent;  // The gap has cut it.
   metrics_.record_gap(now_ns_);
   return PollStep::kGap;
@@ -484,7 +491,6 @@ void SubscriberCore::publish_position() noexcept {
   batch_.epoch = state.epoch;
   batch_.sequence = state.next_sequence - 1;
   batch_.feed_gap = state.feed_gap;
-  batch_.is_all_valid = batch_.is_all_valid && state.feed_gap.sequence == 0;
   const std::int64_t deadline_ns = reader_.get_fresh_until_ns();
   batch_.fresh_until_ns = gap_cause_ || is_freshness_withheld(deadline_ns) ? kNeverFreshNs : deadline_ns;
   get_counter(Counter::kSequence).set(batch_.sequence);

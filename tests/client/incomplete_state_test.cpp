@@ -114,5 +114,22 @@ TEST_F(IncompleteState, ChangeOfARestatedInstrumentHasTheKindsThatCameWhileItWas
   EXPECT_EQ(subscriber->poll_pending(handler), 1U);
 }
 
+using RestatedStream = SubscriberFixture;
+
+TEST_F(RestatedStream, HasNoFreshUpdateOfAnInstrumentThatIsDefinedLater) {
+  subscribe();
+  host.publish(make_gap_update(4, 9));
+  for (const auto& [instrument_id, symbol] : {std::pair(0U, "IBM"), {1U, "BAC"}, {2U, "XOM"}})
+    host.publish_batch({define_symbol(instrument_id, symbol), make_status(instrument_id, 0, TradingStatus::kTrading)});
+  drain();
+  drain_after(20 * kMillisecondNs);
+  host.publish_heartbeat();
+  drain();
+  host.publish(define_symbol(3, "NEW"));
+  host.publish_quotes(3, 1);
+  host.publish_quotes(0, 1);
+  EXPECT_THAT(drain(), ElementsAre("update 11 NEW not_fresh", "update 12 NEW not_fresh", "update 13 IBM"));
+}
+
 }  // namespace
 }  // namespace furlong::test_support

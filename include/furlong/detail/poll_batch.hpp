@@ -124,8 +124,8 @@ struct PollBatch {
   std::int64_t max_age_ns = 0;
   FeedGapMark feed_gap;
   ClockFunction clock = &get_time_ns;
-  bool is_all_valid = false;       // There was no feed gap, and every defined instrument has kRequiredFields.
-  InvalidHandles invalid_handles;  // Empty while is_all_valid. Not maintained with is_conflating.
+  bool is_all_valid = false;                      // Every defined instrument has kRequiredFields.
+  InvalidHandles invalid_handles;                 // Empty while is_all_valid. Not maintained with is_conflating.
   const PendingUpdate* current_update = nullptr;  // Of the last callback, until delivered_count includes it.
   DeadlineRule deadline_rule;                     // For `updates`.
   Gap gap;
