@@ -37,6 +37,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Stated losses reach every publisher](stated-losses.md)
 - [The rate of the default refresh cycle](refresh-rate.md)
 - [Spans of updates, and a subscriber without a table](update-spans.md)
+- [What a reader costs](reader-cost.md)
+- [Waking sleeping readers](waking-readers.md)
 - [Conflation in the subscriber](conflation.md)
 - [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)
 - [Adding a symbol to a running subscriber](changing-subscriptions.md)

@@ -62,7 +62,8 @@ struct alignas(64) DeliveredUpdate {
 };
 static_assert(sizeof(DeliveredUpdate) == 64);
 
-// Consecutive subscribed updates, in the subscriber's own buffer. Either all of them can be fresh, or none.
+// Consecutive subscribed updates, in the subscriber's own buffer. Either all of them can be fresh, or none. It can end
+// inside a feed event, so act on your own state in on_event_end.
 struct UpdateSpan {
   std::span<const DeliveredUpdate> updates;  // Not empty. Valid during the callback.
   Epoch epoch;

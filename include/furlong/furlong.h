@@ -212,6 +212,7 @@ typedef struct FurlongDeliveredUpdate {
 } FurlongDeliveredUpdate;
 
 // At least one consecutive update. All of them are fresh while furlong_get_time_ns() <= fresh_until_ns.
+// It can end inside a feed event, so act on your own state in on_event_end.
 typedef struct FurlongUpdateSpan {
   const FurlongDeliveredUpdate* updates;
   size_t update_count;
