@@ -203,10 +203,7 @@ class AeronSystem::Source {
     is_caught_up_ = aeron_image_poll(image_, &on_fragment, this, kFragmentLimit) == 0;
     return !is_caught_up_;
   }
-  void wait() const {
-    if (backoff_ns_ == 0) return _mm_pause();
-    for (const std::int64_t end_ns = get_time_ns() + backoff_ns_; get_time_ns() < end_ns;) continue;
-  }
+  void wait() const { spin_for(backoff_ns_); }
   [[nodiscard]] bool is_live() const { return is_caught_up_; }
   [[nodiscard]] std::uint64_t get_next_index() const { return checker_.get_next_index(); }
   [[nodiscard]] std::optional<std::uint64_t> get_total_volume() const {

@@ -23,6 +23,12 @@ inline std::vector<int> list_cpus_descending() {
   return cpus;
 }
 
+// Loads no shared memory.
+inline void spin_for(std::int64_t duration_ns) noexcept {
+  if (duration_ns == 0) return _mm_pause();
+  for (const std::int64_t end_ns = get_time_ns() + duration_ns; get_time_ns() < end_ns;) _mm_pause();
+}
+
 // get_time_ns() extrapolated with the time-stamp counter, which costs half as much to read.
 class TscClock {
  public:

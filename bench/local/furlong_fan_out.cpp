@@ -23,6 +23,7 @@ class FurlongSystem {
     std::uint64_t ring_slots = 0;
     bool replay_until_lapped = false;
     bool is_updates_only = false;
+    std::int64_t backoff_ns = 0;
     std::int64_t max_lag_us = 0;
     std::string directory = "/dev/shm";
 
@@ -30,6 +31,7 @@ class FurlongSystem {
       app.add_option("--ring-slots", ring_slots, "0: the default");
       app.add_flag("--replay-until-lapped", replay_until_lapped);
       app.add_flag("--updates-only", is_updates_only, "A reader takes spans and keeps no state, as Aeron's does");
+      app.add_option("--backoff-ns", backoff_ns, "A reader's delay after an empty poll. 0: Subscriber::wait");
       app.add_option("--max-lag-us", max_lag_us, "0: the default");
       app.add_option("--directory", directory, "A tmpfs for the segments");
     }
@@ -108,11 +110,12 @@ class FurlongSystem::Source {
   Source(const FurlongSystem& system, int reader, UpdateChecker& checker)
       : subscriber_(make_options(system, reader)),
         checker_(checker),
+        backoff_ns_(system.settings_.backoff_ns),
         is_updates_only_(system.settings_.is_updates_only),
         first_sequence_(get_opening_size(system.options_.instrument_count) + 1) {}
 
   bool poll() { return (is_updates_only_ ? subscriber_.poll(SpanHandler{*this}) : subscriber_.poll(*this)) != 0; }
-  void wait() { subscriber_.wait(); }
+  void wait() { backoff_ns_ != 0 ? spin_for(backoff_ns_) : subscriber_.wait(); }
   [[nodiscard]] bool is_live() const {
     return subscriber_.get_status() == Status::kLive && subscriber_.get_sequence() + 1 >= first_sequence_;
   }
@@ -167,6 +170,7 @@ class FurlongSystem::Source {
 
   Subscriber subscriber_;
   UpdateChecker& checker_;
+  const std::int64_t backoff_ns_;
   const bool is_updates_only_;
   const std::uint64_t first_sequence_;
 };

@@ -1,10 +1,11 @@
 // The fan-out benchmark through a ring alone, to show what the rest of the product costs. There is no admission and no
 // freshness, and readers keep no state, as with Aeron. The writer's table is absent, or on a thread of its own.
+// Its readers are made for the highest rate; bench/ring_variants has those for the lowest latency.
 
 #include <optional>
 
 #include "common/fan_out.hpp"
-#include "segment/ring/ring_writer.hpp"
+#include "common/ring_append.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/state/table_writer.hpp"
 
@@ -46,8 +47,10 @@ class RingSystem {
  public:
   struct Settings {
     bool has_table_thread = false;
+    std::int64_t backoff_ns = 0;
 
     void add_to(CLI::App& app) {
+      app.add_option("--backoff-ns", backoff_ns, "A reader's delay after an empty poll");
       app.add_flag("--table-thread", has_table_thread, "A thread applies the ring to a table, and is never lapped");
     }
   };
@@ -81,7 +84,6 @@ class RingSystem {
 class RingSystem::Sink {
  public:
   explicit Sink(const RingSystem& system) : writer_(system.regions_.get_ring_memory(), 0) {
-    if (!can_use_line_groups()) throw std::runtime_error("the processor has no AVX-512");
     if (!system.settings_.has_table_thread) return;
     table_position_ = 0;
     table_thread_ = std::jthread([this, &system](const std::stop_token& stop) { maintain_table(stop, system); });
@@ -91,15 +93,7 @@ class RingSystem::Sink {
 
   void publish(std::span<const Update> updates, std::int64_t now_ns) {
     while (writer_.get_position() >= position_limit_) position_limit_ = table_position_ + kRingSlots / 2;
-    const auto get_update = [&](std::uint64_t index) { return TimedUpdateView{updates[index], now_ns}; };
-    while (!updates.empty()) {
-      const std::uint64_t position = writer_.get_position();
-      const std::uint64_t max_count = std::min(updates.size(), writer_.get_max_run_size());
-      const std::uint64_t count = writer_.append_groups(max_count, position + 1, UINT32_MAX, get_update).count;
-      if (count == 0) writer_.append_record(updates.front(), position + 1, now_ns, updates.front().instrument_id + 1);
-      updates = updates.subspan(writer_.get_position() - position);
-      if (updates.empty() || writer_.is_batch_full()) writer_.commit();
-    }
+    append_to_ring(writer_, updates, now_ns);
   }
 
  private:
@@ -136,7 +130,8 @@ class RingSystem::Source {
   Source(const RingSystem& system, int /*reader*/, UpdateChecker& checker)
       : file_(SegmentFile::open_for_reader(system.directory_.get_host_path(0), "bench").value()),
         follower_(file_.get_view()),
-        checker_(checker) {}
+        checker_(checker),
+        backoff_ns_(system.settings_.backoff_ns) {}
 
   bool poll() {
     const std::optional<std::uint64_t> count = follower_.read_run(records_);
@@ -144,7 +139,7 @@ class RingSystem::Source {
     for (const Record& record : std::span(records_).first(count.value_or(0))) checker_.check_update(record.update);
     return count != 0;
   }
-  static void wait() { _mm_pause(); }
+  void wait() const { spin_for(backoff_ns_); }
   [[nodiscard]] static bool is_live() { return true; }
   [[nodiscard]] std::uint64_t get_next_index() const { return follower_.get_position(); }
   [[nodiscard]] static std::optional<std::uint64_t> get_total_volume() { return std::nullopt; }
@@ -154,6 +149,7 @@ class RingSystem::Source {
   SegmentFile file_;
   RingFollower follower_;
   UpdateChecker& checker_;
+  std::int64_t backoff_ns_;
 };
 
 }  // namespace

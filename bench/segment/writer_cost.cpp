@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "common/cpu.hpp"
+#include "common/ring_append.hpp"
 #include "os/huge_page_allocator.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/segment_writer.hpp"
@@ -106,25 +107,7 @@ class LineStores {
 // A RingWriter without a table.
 class RingStage {
  public:
-  void write_batch(std::span<const Update> updates) noexcept {
-    const auto get_update = [&](std::uint64_t index) { return TimedUpdateView{updates[index], 1}; };
-    const auto get_key = [](std::uint64_t /*index*/, const Update& update) { return update.instrument_id + 1; };
-    while (!updates.empty()) {
-      const std::uint64_t max_count = std::min(updates.size(), writer_.get_max_run_size());
-      std::uint64_t count = 0;
-#if defined(FURLONG_HAS_LINE_GROUPS)
-      if (max_count >= kGroupSize && can_use_line_groups())
-        count = writer_.append_groups(max_count, writer_.get_position(), UINT32_MAX, get_update).count;
-#endif
-      if (count == 0) {
-        count = call_with_widest_vectors([&](auto width) {
-          return writer_.append_run<width>(max_count, writer_.get_position(), get_update, get_key);
-        });
-      }
-      updates = updates.subspan(count);
-      writer_.commit();
-    }
-  }
+  void write_batch(std::span<const Update> updates) noexcept { append_to_ring(writer_, updates, 1); }
 
  private:
   HugePageVector<Slot> slots_ = HugePageVector<Slot>(kRingSlots);
