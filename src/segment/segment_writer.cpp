@@ -103,6 +103,7 @@ InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id,
 }
 
 void SegmentWriter::append_updates(std::span<const Update> updates, std::int64_t origin_time_ns) noexcept {
+  if (updates.size() == 1) return append_record(updates.front(), origin_time_ns);
   append_updates(updates.size(), [=](std::uint64_t index) { return TimedUpdateView{updates[index], origin_time_ns}; });
 }
 

@@ -137,9 +137,10 @@ class SegmentWriter : public SegmentView {
   static constexpr std::uint64_t kMaxTableLag = 64;
   static_assert(kMaxTableLag <= RingWriter::kMaxLag);
 
-  // Appends some of the leading plain updates of known ids, and returns their number.
+  // Appends some of the leading plain updates of known ids, and returns their number. A copy of get_update would wait
+  // for store forwarding.
   template <typename GetUpdate>
-  std::uint64_t append_plain_updates(std::uint64_t max_count, GetUpdate get_update) noexcept {
+  std::uint64_t append_plain_updates(std::uint64_t max_count, const GetUpdate& get_update) noexcept {
 #if defined(FURLONG_HAS_LINE_GROUPS)
     if (max_count >= kGroupSize && can_use_line_groups()) {
       if (const std::uint64_t count = append_groups(max_count, get_update); count != 0) return count;
@@ -150,7 +151,8 @@ class SegmentWriter : public SegmentView {
   }
 #if defined(FURLONG_HAS_LINE_GROUPS)
   template <typename GetUpdate>
-  [[FURLONG_AVX512, gnu::flatten]] std::uint64_t append_groups(std::uint64_t max_count, GetUpdate get_update) noexcept {
+  [[FURLONG_AVX512, gnu::flatten]] std::uint64_t append_groups(std::uint64_t max_count,
+                                                               const GetUpdate& get_update) noexcept {
     const auto [count, partial_count] =
         ring_writer_.append_groups(max_count, state_.next_sequence, state_.instrument_count, get_update);
     advance_state(count, partial_count);
