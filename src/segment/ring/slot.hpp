@@ -124,8 +124,8 @@ class alignas(64) Slot {
       records.lines[index] = load_shared_octet(slots[index].words_.data()) ^ tags;
     if (!validate_read(last_version, version)) return false;
     const WordOctet errors = records.get_column<kVersionIndex>() ^ compute_versions(position, lap, records);
-    return find_nonzero_lanes((records.merge_lines() & kTopBit) | (errors & ~kChecksumMask)) == 0 &&
-           is_checksum_equal(find_nonzero_lanes(errors), 0);
+    if (find_nonzero_lanes((records.merge_lines() & kTopBit) | (errors & ~kChecksumMask)) != 0) return false;
+    return is_checksum_equal(find_nonzero_lanes(errors), 0);
   }
 #endif
 

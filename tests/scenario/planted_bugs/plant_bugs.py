@@ -22,6 +22,8 @@ PATCHES = (
     # copies for delivery: with slow probes of skipped updates' ages too, the reader is lapped before it delivers any.
     Patch("slow_slot_copy", SLOT, "WordLine<Width> line = load",
           "if ({is_active} && sizeof(Target) > sizeof(Record)) spin_for_planted_bug(); {original}"),
+    Patch("slow_slot_copy", SLOT, "records.lines[index] = load",
+          "({is_active} ? spin_for_planted_bug() : void()), {original}"),
     Patch("no_second_version_check", SEQLOCK, "fence_shared(std::memory_order_acquire);",
           "if ({is_active}) return true; {original}"),
     # The checksum and the lap tags are the rest of a slot's check after the copy.
