@@ -18,7 +18,7 @@ std::vector<std::uint32_t> get_snapshot_symbols(const FeedModel& feed, std::uint
   return symbol_indexes;
 }
 
-FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
+FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug, bool has_repair)
     : context_(context),
       planted_bug_(planted_bug),
       uses_batches_(!has_kind(FaultKind::kVariableMessages) &&
@@ -28,7 +28,10 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug)
       reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(
-      kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity);
+      kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity,
+      context.host.read_time_ns());
+  if (has_repair)
+    repair_client_ = std::make_unique<FeedRepairClient>(EnvelopeOptions{"feed"}, kMaxBytesPerSend, *arbiter_);
 }
 
 std::optional<std::uint64_t> FeedHandler::get_first_contiguous_index() const {
@@ -147,15 +150,32 @@ void FeedHandler::record_progress(const FeedItem& item) {
   last_run_index_ = item.run_index;
 }
 
-bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns) {
+bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns, bool is_repair) {
   FeedBatch rest = batch;
   FeedBatch datagram;
   if (feed_decoder_.decode_datagram(feed_encoder_.encode_batch(rest).bytes, datagram) != FeedDropReason::kNone)
     return true;
   datagram.arrival_time_ns = batch.arrival_time_ns;
-  const LineArbiter::Result result = arbiter_->add_datagram(datagram, context_.host.get_local_time_ns(now_ns));
+  const std::int64_t local_now_ns = context_.host.get_local_time_ns(now_ns);
+  if (repair_client_ && !is_repair) repair_client_->record_offer(0, {}, datagram.session_start_ns, local_now_ns);
+  const LineArbiter::Result result = arbiter_->add_datagram(datagram, local_now_ns, is_repair);
   drain_arbiter(batch.arrival_time_ns);
   return result != LineArbiter::Result::kRetry;
+}
+
+void FeedHandler::handle_repair(FeedItem item, std::int64_t now_ns) {
+  item.arrival_ns = now_ns;
+  repair_client_->record_repair(context_.host.get_local_time_ns(now_ns));
+  static_cast<void>(
+      arbitrate_datagram(make_batch(item, now_ns), now_ns, planted_bug_ != PlantedBug::kRepairTimeAsArrival));
+}
+
+void FeedHandler::handle_repair_status(std::span<const std::byte> bytes, std::int64_t now_ns) {
+  repair_client_->add_status(0, bytes, context_.host.get_local_time_ns(now_ns));
+}
+
+std::optional<FeedRepairClient::Request> FeedHandler::make_repair_request(std::int64_t now_ns) {
+  return repair_client_->make_request(context_.host.get_local_time_ns(now_ns));
 }
 
 void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "feed/live/line_arbiter.hpp"
 #include "feed/live/live_format.hpp"
+#include "feed/live/repair_client.hpp"
 #include "simulation/host.hpp"
 #include "simulation/planted_bug.hpp"
 #include "simulation/truth.hpp"
@@ -22,10 +24,14 @@ class FeedHandler {
     Random& random;
   };
 
-  FeedHandler(const Context& context, PlantedBug planted_bug);
+  FeedHandler(const Context& context, PlantedBug planted_bug, bool has_repair);
 
   // Returns false if the item must be offered again.
   [[nodiscard]] bool handle_item(const FeedItem& item, std::int64_t now_ns);
+  // These need has_repair.
+  void handle_repair(FeedItem item, std::int64_t now_ns);
+  void handle_repair_status(std::span<const std::byte> bytes, std::int64_t now_ns);
+  [[nodiscard]] std::optional<FeedRepairClient::Request> make_repair_request(std::int64_t now_ns);
   // Call it after the items of each step.
   void poll(std::int64_t now_ns);
   // A publisher can learn of a reset inside any call. True if it has since the last call of this.
@@ -52,7 +58,7 @@ class FeedHandler {
 
   [[nodiscard]] bool has_kind(FaultKind kind) const { return context_.truth.feed.get_fault_kinds().contains(kind); }
   [[nodiscard]] FeedBatch make_batch(const FeedItem& item, std::int64_t now_ns);
-  [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns);
+  [[nodiscard]] bool arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns, bool is_repair = false);
   void drain_arbiter(std::int64_t scanned_ns);
   [[nodiscard]] bool continues_other_run(const FeedItem& item) const;
   [[nodiscard]] bool withhold_item(const FeedItem& item);
@@ -92,6 +98,7 @@ class FeedHandler {
   FeedPosition followed_loss_;
   std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
+  std::unique_ptr<FeedRepairClient> repair_client_;
   std::vector<Update> updates_;
   FeedEncoder feed_encoder_{{"feed"}, kMaxBytesPerSend};  // A batch is one datagram.
   FeedDecoder feed_decoder_{{"feed"}};

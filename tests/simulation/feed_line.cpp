@@ -21,6 +21,7 @@ std::int64_t FeedLine::send_item(FeedItem item, std::int64_t now_ns) {
     link.items.push_back(item);
     last_arrival_ns = std::max(last_arrival_ns, item.arrival_ns);
   }
+  if (repair_path_) repair_path_->retain_item(item, now_ns);
   return last_arrival_ns;
 }
 
@@ -33,7 +34,7 @@ void FeedLine::follow_process(std::int64_t now_ns) {
   context_.truth.ages.record_restart(context_.host_index);
   if (host.get_publisher() == nullptr) return;
   process_count_ = host.get_process_count();
-  handler_ = std::make_unique<FeedHandler>(context_, planted_bug);
+  handler_ = std::make_unique<FeedHandler>(context_, planted_bug, repair_path_ != nullptr);
   if (host.is_replay) {
     links.front().items.clear();
     context_.truth.feed.start_session(make_replay_session(context_.random.draw_word()));
@@ -95,6 +96,7 @@ void FeedLine::deliver_items(std::int64_t now_ns) {
   if (prober_) prober_->poll(probe_path, now_ns);
   while (!socket_.empty() && handler_->handle_item(socket_.front(), now_ns)) socket_.pop_front();
   handler_->poll(now_ns);
+  if (repair_path_) repair_path_->exchange_datagrams(*handler_, now_ns);
 }
 
 }  // namespace furlong::simulation

@@ -6,6 +6,7 @@
 
 #include "simulation/clock_prober.hpp"
 #include "simulation/feed_handler.hpp"
+#include "simulation/repair_path.hpp"
 
 namespace furlong::simulation {
 
@@ -22,6 +23,9 @@ class FeedLine {
   };
 
   explicit FeedLine(const FeedHandler::Context& context);
+
+  // Makes the sender of a UDP feed offer repair. Call it before the first step.
+  RepairPath& add_repair_path() { return *(repair_path_ = std::make_unique<RepairPath>(context_)); }
 
   // Returns the time at which the item's last copy reaches the host, unless it is lost.
   std::int64_t send_item(FeedItem item, std::int64_t now_ns);
@@ -49,6 +53,7 @@ class FeedLine {
 
   FeedHandler::Context context_;
   std::uint64_t process_count_ = 0;
+  std::unique_ptr<RepairPath> repair_path_;
   // These end with the publisher's process.
   std::deque<FeedItem> socket_;
   std::unique_ptr<FeedHandler> handler_;

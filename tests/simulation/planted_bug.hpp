@@ -22,6 +22,7 @@ enum class PlantedBug : std::uint8_t {
   kOldSnapshot,
   kUndeclaredClockError,
   kAbsentOperator,
+  kRepairTimeAsArrival,
 };
 
 }  // namespace furlong::simulation
