@@ -15,6 +15,8 @@ class AgeChecker {
 
   // The item reached the host, whether or not its publisher runs.
   void record_arrival(std::uint32_t host_index, const FeedItem& item);
+  // A repair of the item reached a host. That is no arrival, so it extends no state's freshness there.
+  void record_repair(const FeedItem& item) { record_send_time(item); }
   // The host's publisher got the state at `cursor` from a snapshot. An earlier message vouches for it.
   void record_snapshot(std::uint32_t host_index, const Cursor& cursor, std::int64_t arrival_ns);
   // The host's publisher may accept items that are behind the ones that have arrived.

@@ -22,7 +22,7 @@ void RepairPath::exchange_datagrams(FeedHandler& handler, std::int64_t now_ns) {
     }
     const auto header = read_fixed_part<FeedDatagramHeader>(bytes);
     const FeedItem& item = items_.at({header.session_start_ns, header.first_sequence});
-    context_.truth.ages.record_arrival(context_.host_index, item);  // Its age counts from the lost copy.
+    context_.truth.ages.record_repair(item);
     handler.handle_repair(item, now_ns);
   }
   if (const auto request = handler.make_repair_request(now_ns)) add_datagram(requests_, request->bytes);

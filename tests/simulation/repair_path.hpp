@@ -13,7 +13,6 @@ class RepairPath final : private DatagramSink {
  public:
   explicit RepairPath(const FeedHandler::Context& context) : context_(context) {}
 
-  // item.arrival_ns is when a line delivers it, unless it is lost.
   void retain_item(const FeedItem& item, std::int64_t now_ns);
   // Passes the due answers to `handler`, and takes its next request.
   void exchange_datagrams(FeedHandler& handler, std::int64_t now_ns);

@@ -75,6 +75,7 @@ std::unique_ptr<FeedSink> make_udp_sink(const UdpSinkOptions& options, std::int6
                                    .source_address = parse_address(options.source_address),
                                    .mtu = options.mtu,
                                    .send_buffer_bytes = 16 << 20};
+  if (!options.offers_repair) sender_options.retained_bytes = 0;
   if (!options.key_path.empty()) {
     sender_options.keys = std::make_shared<KeyStore>(kFeedKeyPurpose, options.stream,
                                                      [path = options.key_path] { return read_key_file(path).keys; });

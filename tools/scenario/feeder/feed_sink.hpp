@@ -39,6 +39,7 @@ struct UdpSinkOptions {
   std::string source_address = "127.0.0.1";
   std::vector<std::string> destinations;  // ADDRESS:PORT.
   std::uint32_t mtu = 1500;
+  bool offers_repair = true;
   std::string key_path;  // Empty: no authentication.
 };
 

@@ -65,6 +65,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--source-address", options.udp.source_address, "The live feed's source address");
   app.add_option("--key-file", options.udp.key_path, "Authenticates the live feed");
   app.add_flag("--answer-clock-probes", options.feeder.answers_clock_probes, "For a feed without max_clock_error");
+  app.add_flag("!--no-repair", options.udp.offers_repair, "Offers no repair, so every loss is a feed gap");
   app.add_option("--mtu", options.udp.mtu, "The live feed's MTU");
   app.add_option("--max-age-ns", options.max_age_ns, "The stream's max_age")->check(CLI::PositiveNumber);
 }

@@ -180,6 +180,7 @@ class Cluster:
             f"--mtu={get_mtu(self.scenario.cluster)}",
             f"--max-age-ns={get_max_age_ns(self.scenario)}",
             *self.feeder_key_options,
+            *([] if self.scenario.workload.feed_repair else ["--no-repair"]),
         ]
         if self.is_multicast_feed:
             line_index = self.topology.list_processes("feeder").index(plan)

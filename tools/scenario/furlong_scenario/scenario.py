@@ -95,6 +95,7 @@ class Workload(Model):
     fit_feed: StrictBool = False
     refresh_cycle_ns: int = 0
     input: Literal["api", "udp", "multicast"] = "api"
+    feed_repair: bool = True
     unpaced: StrictBool = False
 
 
