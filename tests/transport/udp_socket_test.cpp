@@ -7,6 +7,7 @@
 #include <sched.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -162,6 +163,22 @@ TEST(UdpSocket, ReportsDrainedOnlyWhenTheQueueIsEmpty) {
     is_drained = result.is_drained;
   }
   EXPECT_EQ(batch_count, kDatagramCount);
+}
+
+TEST(UdpSocket, TakesNoPageFaultForEachDatagramOfItsFirstBacklog) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the sanitizer's shadow memory has page faults of its own";
+#endif
+  UdpSocket sender(make_options(kLoopbackA));
+  UdpSocket receiver(make_options(kLoopbackB));
+  for (int index = 0; index < 8; ++index) send_datagram(sender, receiver.get_local_endpoint(), make_bytes(30'000));
+  rusage before{};
+  rusage after{};
+  getrusage(RUSAGE_THREAD, &before);
+  while (!receiver.receive().is_drained) {
+  }
+  getrusage(RUSAGE_THREAD, &after);
+  EXPECT_LT(after.ru_minflt - before.ru_minflt, 8);
 }
 
 TEST(UdpSocket, DiscardsAndCountsAnEmptyDatagram) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 
 #include "transport/udp/socket_setup.hpp"
 
@@ -21,7 +22,7 @@ constexpr unsigned kSegmentationRetrySendCount = 256;
 }  // namespace
 
 struct UdpSocket::ReceiveBuffers {
-  // `payloads` stays uninitialized, so only the pages that datagrams reach become resident.
+  // `payloads` stays uninitialized, so that a control socket has only the pages that its datagrams reach.
   ReceiveBuffers() {  // NOLINT(cppcoreguidelines-pro-type-member-init)
     for (std::size_t index = 0; index < kMaxBatchesPerReceive; ++index) {
       vectors[index] = {payloads[index].data(), kReceiveBufferSize};
@@ -53,7 +54,10 @@ UdpSocket::UdpSocket(SocketOptions options)
       descriptor_(create_udp_socket()),
       binding_(descriptor_.get(), options_),
       send_queues_(descriptor_.get()),
-      buffers_(std::make_unique<ReceiveBuffers>()) {}
+      buffers_(std::make_unique<ReceiveBuffers>()) {
+  // A socket for bulk data would otherwise take its page faults during its first backlog.
+  if (options_.receive_buffer_bytes != 0) std::memset(buffers_->payloads.data(), 0, sizeof buffers_->payloads);
+}
 
 UdpSocket::~UdpSocket() = default;
 
