@@ -380,22 +380,22 @@ TEST(UdpSocket, KeepsSendingWhileOtherDestinationsAreDead) {
   });
 }
 
-TEST(UdpSocket, SlowDestinationFillsOnlyItsOwnBuffer) {
+TEST(UdpSocket, EachSlowDestinationFillsOnlyItsOwnBuffer) {
   run_in_namespace([] {
-    constexpr Endpoint kSlowEndpoint{kVethB + 1, 9};
     run_shell(
-        "ip neighbour add 10.201.0.3 lladdr 02:00:00:00:00:03 dev veth-a && "
+        "for host in 4 5 6 7; do ip neighbour add 10.201.0.$host lladdr 02:00:00:00:00:03 dev veth-a; done && "
         "tc qdisc add dev veth-a root handle 1: htb && "
         "tc class add dev veth-a parent 1: classid 1:1 htb rate 8kbit quantum 1514 && "
         "tc qdisc add dev veth-a parent 1:1 pfifo limit 100000 && "
-        "tc filter add dev veth-a parent 1: protocol ip u32 match ip dst 10.201.0.3/32 flowid 1:1");
+        "tc filter add dev veth-a parent 1: protocol ip u32 match ip dst 10.201.0.4/30 flowid 1:1");
     SocketOptions options = make_options(kVethA);
     options.send_buffer_bytes = 100'000;
     UdpSocket sender(options);
     UdpSocket receiver(make_options(kVethB));
     UdpSocket member(make_options(kVethB, {kGroup, 0}));
     const Datagram bytes = make_bytes(1000 * 1472);
-    EXPECT_LT(sender.send(kSlowEndpoint, {bytes, 1472}), bytes.size());
+    for (std::uint32_t address = kVethA + 3; address <= kVethA + 6; ++address)
+      EXPECT_LT(sender.send({address, 9}, {bytes, 1472}), bytes.size());
     const Datagram datagram = make_bytes(100);
     for (UdpSocket* const socket : {&receiver, &member}) {
       ASSERT_EQ(sender.send(socket->get_local_endpoint(), {datagram, datagram.size()}), datagram.size());

@@ -120,11 +120,12 @@ FileDescriptor clone_for_sending(int descriptor) {
   const sockaddr_in address = to_socket_address(endpoint);
   const sockaddr_in peer = to_socket_address({endpoint.address, kDiscardPort});
   const auto set_reuse = [&](int is_enabled) {
-    for (const int socket : {descriptor, clone.get()})
-      set_option(socket, SOL_SOCKET, SO_REUSEADDR, is_enabled, "SO_REUSEADDR");
+    set_option(descriptor, SOL_SOCKET, SO_REUSEADDR, is_enabled, "SO_REUSEADDR");
   };
-  // The port is shared only during this bind, so a second process still fails to start. A connected socket receives
-  // only from its peer, which never sends, and still sends to any address that a call names.
+  // A bind needs SO_REUSEADDR on every socket of the port. The clones keep it, for later clones. `descriptor` has it
+  // only during this bind, so a second process still fails to start. A connected socket receives only from its peer,
+  // which never sends, and still sends to any address that a call names.
+  set_option(clone.get(), SOL_SOCKET, SO_REUSEADDR, 1, "SO_REUSEADDR");
   set_reuse(1);
   const bool is_bound = bind(clone.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
                         connect(clone.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof peer) == 0;
