@@ -37,6 +37,16 @@ These were compared by reasoning; only the chosen one was built.
 A wake-up had been expected to cost 10 µs. It costs up to 25: 6 in the context switch, 4 in the waking thread, and the rest spread over cold code. On 60 machines the callback then came within 1 ms of the ring, but 21 readers took
 0.65 of 4 cores, which overloaded the machines that lost half of their time to the hypervisor. So the interval became 75 µs, and stolen time counts twice.
 
+A linked publisher with one update every 3 to 20 ms, and a reader in another process. From the publishing call to the end of the wait, in µs, three alternating runs. C was called through `ctypes`.
+
+| Wait | Typical | 90th percentile |
+|---|---|---|
+| C, 8daf250 | 4,320 to 5,560 | 8,600 to 8,810 |
+| C | 175 to 192 | 299 to 317 |
+| C, `furlong_wait_for_any` of 16 subscribers | 216 to 226 | 301 to 415 |
+| Python | 193 to 203 | 308 to 332 |
+| Python, `wait_for_any` of 16 | 206 to 233 | 342 to 372 |
+
 `full-scale` has no idle time, so the thread backs off there. One run of each build:
 
 | Cores | Readers before | After | Receivers before | After |
