@@ -95,6 +95,7 @@ class FeedSender::Implementation {
     if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
   }
 
+  [[nodiscard]] bool is_call_interrupted() const noexcept { return lines_.is_call_interrupted(); }
   [[nodiscard]] FeedPosition get_position() const noexcept {
     return {static_cast<std::uint64_t>(session_start_ns_), next_sequence_};
   }
@@ -159,7 +160,13 @@ FeedSender::FeedSender(const FeedSenderOptions& options)
     : implementation_(std::make_unique<Implementation>(load_config(options.config_path, options.stream), options)) {}
 FeedSender::FeedSender(FeedSender&&) noexcept = default;
 FeedSender& FeedSender::operator=(FeedSender&&) noexcept = default;
-FeedSender::~FeedSender() = default;
+
+// A signal handler that calls exit must not wait for the thread, which may wait for the interrupted call.
+FeedSender::~FeedSender() {
+  if (implementation_ && implementation_->is_call_interrupted()) {
+    [[maybe_unused]] const Implementation* const leaked = implementation_.release();
+  }
+}
 
 PublishResult FeedSender::send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
   return implementation_->send(updates, arrival_time_ns);

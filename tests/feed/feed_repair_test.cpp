@@ -26,7 +26,7 @@ struct Link final : DatagramSink {
     sent_bytes += batch.bytes.size();
     visit_datagrams(batch, [&](std::span<const std::byte> bytes) {
       last_datagram.assign(bytes.begin(), bytes.end());
-      if (random() % 100 >= loss_percent)
+      if (random() % 100 >= loss_percent && bytes.size() <= max_size)
         datagrams.emplace(now_ns + delay_ns + static_cast<std::int64_t>(random() % jitter_ns), last_datagram);
     });
     return batch.bytes.size();
@@ -42,6 +42,7 @@ struct Link final : DatagramSink {
   std::int64_t delay_ns = kMillisecondNs;
   std::uint64_t jitter_ns = 1;
   std::uint64_t loss_percent = 0;
+  std::size_t max_size = SIZE_MAX;
   std::size_t sent_bytes = 0;
   Bytes last_datagram;
   std::multimap<std::int64_t, Bytes> datagrams;
@@ -91,7 +92,7 @@ struct FeedPath {
     while (const auto bytes = answers.take_datagram()) {
       client.add_status(0, *bytes, now_ns);
       if (decoder.decode_datagram(*bytes, datagram) != FeedDropReason::kNone) continue;
-      client.record_repair(now_ns);
+      client.record_repair(datagram, now_ns);
       datagram.arrival_time_ns = arrival_bound_ns;
       static_cast<void>(arbiter.add_datagram(datagram, now_ns, true));
       take_messages();
@@ -206,6 +207,18 @@ TEST_F(FeedRepairTest, SilentSenderDelaysOnlyTheFirstGapUntilItAnswersAgain) {
   run_steps(5 * kMillisecondNs);
   EXPECT_THAT(gaps, testing::SizeIs(2));
   EXPECT_EQ(next_sequence, end_sequence);
+}
+
+TEST_F(FeedRepairTest, StatusesWithoutRepairsDelayOnlyTheFirstGap) {
+  answers.max_size = sizeof(FeedRepairMessage);
+  lose_updates(1);
+  send_updates(1);
+  run_steps(FeedRepairClient::kAnswerTimeoutNs + 50 * kMillisecondNs);
+  for (std::size_t gap_count = 1; gap_count < 5; ++gap_count) {
+    EXPECT_THAT(gaps, testing::SizeIs(gap_count));
+    lose_updates(1);
+    run_steps(2 * kHoldNs, 1);
+  }
 }
 
 TEST_F(FeedRepairTest, PauseOfThePublisherDoesNotCountAsTheSendersSilence) {

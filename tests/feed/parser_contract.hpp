@@ -168,7 +168,7 @@ inline ContractResult check_repair_contract(std::string_view bytes) {
     if (is_answer) client.add_status(line_index, datagram_bytes, now_ns);
     if (FeedBatch datagram; decoder.decode_datagram(datagram_bytes, datagram) == FeedDropReason::kNone) {
       if (is_answer) {
-        client.record_repair(now_ns);
+        client.record_repair(datagram, now_ns);
       } else if (has_repair_offer(datagram_bytes)) {
         client.record_offer(line_index, {1, 1}, datagram.session_start_ns, now_ns);
       }

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <thread>
 
 #include "config/config.hpp"
@@ -257,6 +258,34 @@ TEST_F(QueuingFeedSenderTest, ChildOfForkContinuesTheSessionAndExitSendsTheQueue
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
   receive_quotes(100);
+}
+
+TEST_F(QueuingFeedSenderTest, SignalHandlerMayExitInsideACall) {
+#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+  GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
+#endif
+  send_quotes(1);
+  std::fflush(nullptr);
+  for (useconds_t delay_us = 3000; delay_us < 3500; delay_us += 50) {
+    const pid_t child = fork();
+    if (child == 0) {
+      static FeedSender sender = std::move(*queuing_sender_);
+      const std::vector<Update> updates(40'000, opening_[1]);  // More than the queue takes.
+      static_cast<void>(sender.send(updates, get_time_ns()));
+      static_cast<void>(std::signal(SIGALRM, [](int) {
+        static_cast<void>(std::signal(SIGALRM, SIG_DFL));
+        sigset_t signals{};
+        pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+        alarm(20);
+        std::exit(0);  // NOLINT(concurrency-mt-unsafe,bugprone-signal-handler)
+      }));
+      ualarm(delay_us, 0);
+      while (true) static_cast<void>(sender.send(updates, get_time_ns()));
+    }
+    int status = -1;
+    ASSERT_EQ(waitpid(child, &status, 0), child);
+    ASSERT_EQ(status, 0);
+  }
 }
 
 }  // namespace

@@ -165,9 +165,9 @@ bool FeedHandler::arbitrate_datagram(const FeedBatch& batch, std::int64_t now_ns
 
 void FeedHandler::handle_repair(FeedItem item, std::int64_t now_ns) {
   item.arrival_ns = now_ns;
-  repair_client_->record_repair(context_.host.get_local_time_ns(now_ns));
-  static_cast<void>(
-      arbitrate_datagram(make_batch(item, now_ns), now_ns, planted_bug_ != PlantedBug::kRepairTimeAsArrival));
+  const FeedBatch batch = make_batch(item, now_ns);
+  repair_client_->record_repair(batch, context_.host.get_local_time_ns(now_ns));
+  static_cast<void>(arbitrate_datagram(batch, now_ns, planted_bug_ != PlantedBug::kRepairTimeAsArrival));
 }
 
 void FeedHandler::handle_repair_status(std::span<const std::byte> bytes, std::int64_t now_ns) {

@@ -49,10 +49,13 @@ void FeedRepairClient::select_session() noexcept {
   unanswered_ns_ = retry_count_ = 0;
 }
 
-void FeedRepairClient::record_repair(std::int64_t now_ns) noexcept {
+void FeedRepairClient::record_repair(const FeedBatch& datagram, std::int64_t now_ns) noexcept {
   ++received_datagram_count_;
   progress_time_ns_ = now_ns;
-  unanswered_ns_ = retry_count_ = 0;
+  retry_count_ = 0;
+  if (requested_sequence_ - datagram.first_sequence >= datagram.updates.size()) return;
+  has_requested_sequence_ = true;
+  unanswered_ns_ = 0;
 }
 
 void FeedRepairClient::add_status(std::size_t line_index, std::span<const std::byte> bytes,
@@ -60,13 +63,16 @@ void FeedRepairClient::add_status(std::size_t line_index, std::span<const std::b
   Sender& sender = senders_[line_index];
   const std::optional<FeedRepairMessage> status = codec_.decode_status(bytes);
   if (!status || status->session_start_ns != sender.session_start_ns || status->request_time_ns > now_ns) return;
-  sender.cookie = status->cookie;
-  unanswered_ns_ = retry_count_ = 0;
+  if (std::exchange(sender.cookie, status->cookie) == 0 && sender.cookie != 0) unanswered_ns_ = 0;  // Its first answer.
+  retry_count_ = 0;
   if (!is_waiting_ || status->request_time_ns < first_request_time_ns_) return;
   is_waiting_ = false;
   const std::int64_t duration_ns = now_ns - status->request_time_ns;
   round_trip_ns_ = std::clamp(std::min(duration_ns, 2 * round_trip_ns_), kMinRoundTripNs, kMaxRoundTripNs);
   sender.unavailable = {status->first_sequence, status->first_sequence + status->unavailable_count};
+  // A path can pass the statuses and drop the larger repairs.
+  if (!has_requested_sequence_ && sender.unavailable.begin != requested_sequence_)
+    unanswered_ns_ += std::min(duration_ns, get_retry_timeout_ns());
   if (requested_count_ >= kMinWindow && 4 * received_datagram_count_ < 3 * status->sent_datagram_count) {
     window_ = std::max(window_ / 2, kMinWindow);
   } else if (requested_count_ == window_ && status->sent_datagram_count != 0) {
@@ -97,12 +103,14 @@ std::optional<FeedRepairClient::Request> FeedRepairClient::make_request(std::int
                                     .first_sequence = sequence};
     request = {line_index_, sender.endpoint, codec_.encode_message(message, ranges.get_span())};
     is_waiting_ = true;
+    requested_sequence_ = sequence;
+    has_requested_sequence_ = false;
     if (!is_retry) first_request_time_ns_ = now_ns;
     progress_time_ns_ = now_ns;
     received_datagram_count_ = requested_count_ = 0;
     for (const Range& range : ranges.get_span()) requested_count_ += range.get_size();
   }
-  // After the timeout it still asks once for each hole, and an answer makes it wait again.
+  // After the timeout it still asks once for each hole, and a repair makes it wait again.
   if (!line_index || unanswered_ns_ >= kAnswerTimeoutNs) arbiter_.abandon_hole();
   return request;
 }

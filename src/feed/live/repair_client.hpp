@@ -17,7 +17,8 @@ namespace furlong {
 // One request is in flight, and its status or its timeout starts the next, so a slow link slows the repair.
 //
 // Invariant: the arbiter waits for a repair only while a sender of that session offers one, has not refused the first
-// missing sequence, and requests have gone unanswered for less than kAnswerTimeoutNs.
+// missing sequence, and the requests since the last one that brought its first sequence have taken less than
+// kAnswerTimeoutNs.
 class FeedRepairClient {
  public:
   static constexpr std::size_t kMaxLineCount = 2;
@@ -44,7 +45,7 @@ class FeedRepairClient {
     }
   }
   // For each verified datagram of an answer.
-  void record_repair(std::int64_t now_ns) noexcept;
+  void record_repair(const FeedBatch& datagram, std::int64_t now_ns) noexcept;
   // Ignores anything but an intact status from that line's sender.
   void add_status(std::size_t line_index, std::span<const std::byte> bytes, std::int64_t now_ns) noexcept;
   // The kernel has reported that a request to that line's sender cannot be delivered.
@@ -84,6 +85,8 @@ class FeedRepairClient {
   bool is_waiting_ = false;
   std::int64_t first_request_time_ns_ = 0;  // A status of an earlier try is as good.
   std::int64_t progress_time_ns_ = 0;
+  std::uint64_t requested_sequence_ = 0;
+  bool has_requested_sequence_ = false;
   std::uint64_t requested_count_ = 0;
   std::uint64_t received_datagram_count_ = 0;
 };

@@ -66,6 +66,7 @@ class ThreadedLineSender::Registry {
   void lock_senders() noexcept {
     mutex_.lock();
     for (ThreadedLineSender* sender : senders_) {
+      if (sender->is_call_interrupted()) continue;
       sender->lines_mutex_.lock();
       sender->send_queue();
       sender->queue_mutex_.lock();
@@ -78,6 +79,7 @@ class ThreadedLineSender::Registry {
         [[maybe_unused]] const std::jthread* const parent_thread = sender->thread_.release();  // It cannot be joined.
         sender->needs_thread_ = true;
       }
+      if (sender->is_call_interrupted()) continue;
       sender->queue_mutex_.unlock();
       sender->lines_mutex_.unlock();
     }
@@ -145,6 +147,15 @@ void ThreadedLineSender::start_thread() {
 
 void ThreadedLineSender::send(const FeedBatch& message, const FeedClockBound& clock_bound,
                               std::int64_t now_ns) noexcept {
+  calling_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // Both order the mutexes for is_call_interrupted.
+  send_or_queue(message, clock_bound, now_ns);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  calling_thread_.store({}, std::memory_order_relaxed);
+}
+
+void ThreadedLineSender::send_or_queue(const FeedBatch& message, const FeedClockBound& clock_bound,
+                                       std::int64_t now_ns) noexcept {
   if (std::exchange(needs_thread_, false)) [[unlikely]] {
     try {
       start_thread();

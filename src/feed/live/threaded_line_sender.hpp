@@ -34,6 +34,10 @@ class ThreadedLineSender {
   // One thread calls it. Joined messages have the feed time of the first.
   void send(const FeedBatch& message, const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept;
 
+  // True in a signal handler that has interrupted send. The mutexes may then be locked by the calling thread.
+  [[nodiscard]] bool is_call_interrupted() const noexcept {
+    return calling_thread_.load(std::memory_order_relaxed) == std::this_thread::get_id();
+  }
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return lines_.get_statistics(); }
 
  private:
@@ -59,6 +63,7 @@ class ThreadedLineSender {
   void wait_for_queue(std::int64_t deadline_ns) const noexcept;
   void wait_for_event(bool has_repairs) noexcept;
 
+  void send_or_queue(const FeedBatch& message, const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept;
   // False if the caller must send the queue and the message itself.
   [[nodiscard]] bool queue_message(const FeedBatch& message, const FeedClockState& clock) noexcept;
   // These need lines_mutex_.
@@ -68,6 +73,7 @@ class ThreadedLineSender {
 
   // Of the calling thread.
   const bool is_queue_enabled_;
+  std::atomic<std::thread::id> calling_thread_;
   bool needs_thread_ = false;  // In a child of fork.
   std::int64_t call_end_ns_ = 0;
   std::int64_t send_duration_ns_ = 0;

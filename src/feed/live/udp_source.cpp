@@ -165,7 +165,7 @@ void UdpSource::offer_repair(std::int64_t now_ns) noexcept {
   const FeedDropReason reason = is_sender(source) ? decoder_.decode_datagram(bytes, datagram) : FeedDropReason::kSender;
   if (reason != FeedDropReason::kNone) return count_drop(reason, source);
   increment_counter(Counter::kFeedRepairDatagrams);
-  repair_client_.record_repair(now_ns);
+  repair_client_.record_repair(datagram, now_ns);
   datagram.arrival_time_ns = get_arrival_bound_ns();
   static_cast<void>(arbiter_.add_datagram(datagram, now_ns, true));
 }
