@@ -18,6 +18,14 @@ namespace {
 
 using testing::ElementsAre;
 
+#if defined(__has_feature)
+constexpr bool kHasSanitizer = __has_feature(thread_sanitizer) || __has_feature(address_sanitizer);
+#elif defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr bool kHasSanitizer = true;
+#else
+constexpr bool kHasSanitizer = false;
+#endif
+
 // Its arrival times start a minute ago, so that a test advances them without waiting.
 class FeedSenderTest : public testing::Test {
  protected:
@@ -244,9 +252,7 @@ TEST_F(QueuingFeedSenderTest, DestructorSendsTheQueue) {
 }
 
 TEST_F(QueuingFeedSenderTest, ChildOfForkContinuesTheSessionAndExitSendsTheQueue) {
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
-#endif
+  if (kHasSanitizer) GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
   send_quotes(50);
   std::fflush(nullptr);
   const pid_t child = fork();
@@ -261,9 +267,7 @@ TEST_F(QueuingFeedSenderTest, ChildOfForkContinuesTheSessionAndExitSendsTheQueue
 }
 
 TEST_F(QueuingFeedSenderTest, SignalHandlerMayExitInsideACall) {
-#if defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
-  GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
-#endif
+  if (kHasSanitizer) GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
   send_quotes(1);
   std::fflush(nullptr);
   for (useconds_t delay_us = 3000; delay_us < 3500; delay_us += 50) {
