@@ -111,7 +111,9 @@ class DrainRun {
     }
     enter_network_namespace(settings.cluster.network_namespaces.at(DeployedCluster::kFeedHost));
     pin_to_cpu(own_cpu);
-    sender_ = std::make_unique<FeedSender>(FeedSenderOptions{.config_path = cluster_.get_config_path()});
+    // Larger sends would make a backlog cheaper to receive.
+    sender_ = std::make_unique<FeedSender>(
+        FeedSenderOptions{.config_path = cluster_.get_config_path(), .queues_updates = false});
     send_heartbeats(kSecondNs);
     send_updates(4 * std::size_t{settings.generator.instrument_count});
     for (const auto& checker : checkers_) {
