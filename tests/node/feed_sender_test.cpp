@@ -19,6 +19,7 @@ namespace {
 using testing::ElementsAre;
 
 #if defined(__has_feature)
+// NOLINTNEXTLINE(misc-redundant-expression): each is a constant of the build.
 constexpr bool kHasSanitizer = __has_feature(thread_sanitizer) || __has_feature(address_sanitizer);
 #elif defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
 constexpr bool kHasSanitizer = true;
