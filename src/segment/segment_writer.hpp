@@ -57,14 +57,17 @@ class SegmentWriter : public SegmentView {
     const std::uint64_t end_count = std::min({max_count, state_.ring_position - position, lap.get_slot_count()});
     for (std::uint64_t index = 0; index < std::min(end_count, kSlotPrefetchDistance); ++index)
       lap.prefetch_record(index);
-    return call_with_widest_vectors([&](auto width) {
-      std::uint64_t count = 0;
-      for (RecordLine record; count != end_count; ++count) {
-        lap.prefetch_record(std::min(count + kSlotPrefetchDistance, end_count - 1));
-        if (lap.poll_record<width>(count, record) != SlotStatus::kValid || !matches(count, record.update)) break;
+    std::array<RecordLine, kSlotPrefetchDistance> records;
+    for (std::uint64_t count = 0; count != end_count;) {
+      // The runs double, so an early mismatch wastes few reads.
+      const std::uint64_t run_size = std::min({count + 1, records.size(), end_count - count});
+      const std::uint64_t prefetch_distance = std::min(kSlotPrefetchDistance, end_count - count - run_size);
+      const std::uint64_t valid_count = lap.read_records(count, run_size, records.data(), prefetch_distance);
+      for (std::uint64_t index = 0; index < run_size; ++index, ++count) {
+        if (index == valid_count || !matches(count, records[index].update)) return count;
       }
-      return count;
-    });
+    }
+    return end_count;
   }
 
   // Replaces the table and the stream position. Readers see a gap. `entries` has position.instrument_count instruments,

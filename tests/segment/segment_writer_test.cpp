@@ -76,5 +76,22 @@ TEST(SegmentWriter, BatchesStoreTheSameRecordsAndTableAsSingleUpdates) {
   EXPECT_TRUE(writer.has_intact_table());
 }
 
+TEST(SegmentWriter, CountsMatchingRecordsUpToTheFirstMismatch) {
+  constexpr std::uint64_t kUpdateCount = 300;
+  const MemorySegment segment(kGeometry);
+  SegmentWriter writer(segment.get_bytes());
+  writer.install({.epoch = {1, 1}}, {}, {}, 0);
+  const std::uint64_t position = writer.get_state().ring_position;
+  for (std::uint32_t index = 0; index < kUpdateCount; ++index) writer.append_update(make_trade(0, 0, {1, index}), 0);
+  for (std::uint64_t limit = 0; limit <= kUpdateCount + 1; ++limit) {
+    const auto is_in_order = [](std::uint64_t index, const Update& update) { return update.trade.size == index; };
+    const auto is_below_limit = [&](std::uint64_t index, const Update& update) {
+      return is_in_order(index, update) && index != limit;
+    };
+    EXPECT_EQ(writer.count_matching_records(position, limit, is_in_order), std::min(limit, kUpdateCount));
+    EXPECT_EQ(writer.count_matching_records(position, UINT64_MAX, is_below_limit), std::min(limit, kUpdateCount));
+  }
+}
+
 }  // namespace
 }  // namespace furlong::test_support
