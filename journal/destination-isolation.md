@@ -22,3 +22,15 @@ Three more faults let one moment or one route stop a destination for good:
 | One ICMP "fragmentation needed" made a host blind for 600 s | `IP_PMTUDISC_DO` obeys the cached path MTU | `IP_PMTUDISC_PROBE`. A low path MTU at start-up is logged, since it may be such a cached value |
 | A kernel that refuses `UDP_SEGMENT` with `EINVAL` sent no snapshot | The fallback listed two error numbers | Every error except a lack of buffer space falls back |
 | An address that is also on `lo` joined its groups there | The first match won | Interfaces are ranked |
+
+## Only the first destination was isolated
+
+The slow path was later put in front of every host of a rotation of five, with a send buffer of 208 kB. Three healthy hosts then missed 940,000 live updates in 5 s, and the rotation ended.
+`ss` showed one extra socket and a full shared one. A bind needs `SO_REUSEADDR` on every socket of the port, and the first clone had it cleared again. So each later bind failed, and its destination fell back to the shared socket.
+The tests had one slow destination, which got the one clone. Clones now keep the option, and the healthy host missed no update during the fault.
+
+| Other sending socket | State |
+|---|---|
+| A forwarder's, and a recovery server's unicast | The same `SendQueues` |
+| The repair group | Its job always went first, so a full buffer stopped every unicast repair. A refused send now gives the next turn to a host |
+| The feed's sender | A socket for each destination, none of which is waited for |
