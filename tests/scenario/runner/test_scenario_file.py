@@ -52,6 +52,7 @@ def test_each_scenario_is_valid_and_scales_down(path):
         ("seed = 1.5", "seed = 1.5: expected type int"),
         ("[workload]\nrates = 1", "unknown key 'workload.rates'"),
         ("[workload]\nrate = -1", "workload.rate = -1: ensure this value is greater than 0"),
+        ("[workload]\nsymbol_moves_per_second = 1", "requires max_symbols for every reader"),
         ("[workload]\nrate = nan", "workload.rate = nan"),
         ("[workload]\nduration = 5", "workload: duration = 5: expected a duration"),
         ("[workload]\nduration_ns = 5", "unknown key 'workload.duration_ns'"),

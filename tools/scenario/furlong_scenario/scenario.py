@@ -88,6 +88,7 @@ class Workload(Model):
     burstiness: float = Field(0, ge=0, le=0.9)
     zipf_exponent: float = Field(1, ge=0, le=4)
     updates_per_instant: int = Field(1, ge=1, le=1_000_000)
+    symbol_moves_per_second: float = Field(0, ge=0, le=1e6)
     burst_period_ns: int = Field(SECOND_NS, gt=0)
     trace_duration_ns: int = Field(SECOND_NS, gt=0)
     duration_ns: int = Field(5 * SECOND_NS, ge=10 * MILLISECOND_NS)
@@ -95,7 +96,7 @@ class Workload(Model):
     fit_feed: StrictBool = False
     refresh_cycle_ns: int = 0
     input: Literal["api", "udp", "multicast"] = "api"
-    feed_repair: bool = True
+    feed_repair: StrictBool = True
     unpaced: StrictBool = False
 
 
@@ -259,6 +260,13 @@ class Scenario(Model):
     streams: Streams | None = None
     requirements: dict[str, Limit] = {}
     targets: dict[str, Limit] = {}
+
+    @root_validator(skip_on_failure=True)
+    def check_symbol_moves(cls, fields: Table) -> Table:
+        readers = [reader for group in fields["hosts"] for reader in group.readers]
+        if fields["workload"].symbol_moves_per_second and not all(reader.max_symbols for reader in readers):
+            raise ValueError("workload.symbol_moves_per_second requires max_symbols for every reader")
+        return fields
 
 
 def describe_error(document: Table, error: Any) -> str:

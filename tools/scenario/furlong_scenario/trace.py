@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .scenario import Scenario
+from .symbol_moves import MOVING_SYMBOL, insert_symbol_moves
 from .system import ScenarioError, run_command
 
 BINARY_FEED_MAGIC = b"FURLFEED"
@@ -53,6 +54,8 @@ def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> N
         run_command(
             [*convert, "--generate", str(path), *(f"--{key}={value}" for key, value in generator_options.items())]
         )
+        if workload.symbol_moves_per_second:
+            insert_symbol_moves(path, workload)
     elif has_prefix(workload.feed, FIXED_RECORD_MAGIC):
         path.symlink_to(workload.feed)
     else:
@@ -78,6 +81,8 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
     schedule_path = directory / "trace.schedule"
     describe += [f"--schedule={schedule_path}", *(f"--update-index={index}" for index in indexes)]
     description = json.loads(run_command([*describe, *options]))
+    if workload.symbol_moves_per_second:
+        description["symbols"] = [symbol for symbol in description["symbols"] if symbol != MOVING_SYMBOL]
     for index in indexes:
         if index >= description["update_count"]:
             raise ScenarioError(f"at_update = {index}: the workload has {description['update_count']} updates")

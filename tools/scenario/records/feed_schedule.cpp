@@ -85,6 +85,7 @@ void FeedSchedule::scan_records(double burst_min_rate) {
   }
   std::unordered_set<std::string_view> symbols;
   for (const Instrument& instrument : instruments_) {
+    if (instrument.symbol.get_text() == "furlong:moving") continue;  // Of symbol_moves.py. No reader subscribes to it.
     if (instrument.definition_index != UINT64_MAX && !symbols.insert(instrument.symbol.get_text()).second) {
       throw_unsupported(instrument.definition_index, "the oracle needs each symbol to have one instrument_id");
     }
