@@ -167,3 +167,38 @@ beside other load, 9060fb2 took 18.1 and 17.8 cores, and 401649c 17.6 and 16.9. 
 
 The target of no violation on 20 cores is missed. The reports list only `unjustified_blind` and `failover_time`, and no wrong answer. A filtered reader's opening now costs
 [half as much](local-costs.md#a-subscriber-that-fell-behind-the-opening), but the seven violations beside other load were still blind readers after the opening. The steady state's cost is unchanged.
+
+## With packed frames and authentication
+
+The scenario no longer fits 32 cores of a processor without AVX-512, and [cheaper readers](reader-cost.md) did not change that. Each row is one run on an idle machine:
+
+| Build | Cores | Violations | Blind reader-seconds | Last reader live after the crash, s | Network snapshots |
+|---|---|---|---|---|---|
+| 8daf250 | 32 | 2,423 | 2,790 | 4.4 | |
+| 11b7638 | 32 | 3,173 | 7,152 | 4.6 | 98 |
+| 11b7638, under a profiler | 32 | 2,375 | 2,333 | 4.3 | 73 |
+| 8daf250 | 20 | 2,360 | 16,741 | 5.8 | |
+| 11b7638, under a profiler | 20 | 2,391 | 16,992 | 5.6 | 503 |
+
+The rules that were listed are `unjustified_blind` and `failover_time`. The workload ends 4 s after the crash, so the last readers are live only then. The profiles, in cores over the workload:
+
+| Work | 32 cores | 20 cores |
+|---|---|---|
+| 58 receivers and the two publishers | 13.4 | 9.4 |
+| Of that: the kernel | 3.0 | 2.7 |
+| The table | 2.7 | 0.5 |
+| Decoding frames | 2.2 | 1.4 |
+| The ring | 2.0 | 0.3 |
+| Decoding snapshots | | 1.4 |
+| 1,140 filtered readers | 10.2 | 4.1 |
+| Of that: the scan | 4.2 | 0.8 |
+| 60 readers of every instrument | 3.7 | 1.4 |
+| The feed, the recovery servers and the runner | 4.5 | 4.6 |
+| Idle | 0.1 | 2.5 |
+
+- **On 32 cores nothing is idle,** so no rule of a reader can make all of them live. A receiver takes 0.19 cores, or 64 ns an update, where it took 42 ns on another machine before it decoded packed frames and verified tags.
+  The earlier passes needed a quarter of the shared cores idle between bursts, which is 7 cores from here.
+- **On 20 cores the receivers themselves starve.** With every reader runnable, the scenario's priorities give a receiver 44% of its host's 0.26 cores. They lose 2M datagrams in their sockets and live on snapshots, so no reader has a fresh ring.
+- **Earlier snapshots do not help.** With 19 hosts on six CPUs, a `max_lag` of 50 ms instead of the default gave 92 violations instead of 34, and 36 blind reader-seconds instead of 11.
+
+The 60 hosts share one machine's caches, so each update misses them in three tables and a ring on each host. Separate machines do not have that cost.

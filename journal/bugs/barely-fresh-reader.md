@@ -50,3 +50,5 @@ Two local readers and no other host, on six CPUs of a busy machine, one run each
 | 30M/s | 0.99 | 0 | 0.99 | 0 |
 | 33M/s | 0.94 | 0 | 0.99 | 0 |
 | 36M/s | 0.0006 | 4.1 | 0.79 | 0 |
+
+The scenario itself, at 22M/s on an idle 32-core machine without AVX-512, then had a live fraction of 0.986 in one run, and no blind reader in two.
