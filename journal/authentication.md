@@ -56,6 +56,7 @@ A key for each run, derived from its id, was rejected. Colliding ids would still
 | Live data, its fragments, repairs, chunks | 8. An epoch and a sequence have one content, and an origin time is an age. Freshness needs a clock bound from a probe's reply for that epoch |
 | Probes, statuses, requests | 9. They name their source host and their destination under the tag, and `ReplayFilter` accepts each nonce once |
 | The live feed | 10. A session and a sequence have one content, and the feed time is an age, except with `age_from = "arrival"` |
+| The feed's repair requests | They have a cookie of their source address and port under the tag, and `ReplayFilter` accepts each nonce once. A status counts only for the request whose time it repeats. The review below preceded them |
 | Replies to the feed's clock probes | 11. A reply repeats its prober's random nonce. Without that, the reply to one publisher could bound the clock of another, whose probe times are on a different clock |
 
 The filter keeps each run's 32 highest counters, and not a window of consecutive ones: a server that answers 1,000 hosts uses counters that are far apart at each. It never forgets a run, since an attacker with more recorded runs than a fixed

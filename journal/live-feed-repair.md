@@ -30,6 +30,15 @@ A sender below the peak makes datagrams of about 80 updates, all of different si
 
 A reserve of the hold for repairs did not work either. In virtual time with 30% loss, the far end of a long hole filled the reserve, and each round trip then repaired one datagram. Eviction replaced it.
 
+Any status first counted as an answer. A path that dropped only the larger repairs then kept readers stale for the 2 s of the retention at each loss. Only the first requested update now resets the timeout.
+
+## Checks
+
+The simulation runs the product's server, client and arbiter under its P6 checker, with feed gaps forbidden; 600 seeds pass. It finds a repair whose age counts from its own arrival, but only
+in a loss before a quiet period. The random fault mix has no repair. On an idle machine, `feed-overload` recovered in 248 to 391 ms instead of 285 to 630, in three alternating pairs.
+
+A long hold is released at the publisher's full speed. That can lap its sender thread, as a backlog in the socket can, and hosts then take a snapshot.
+
 ## A stall of 300 ms at 10M updates/s
 
 It is 3M updates, or 29 MB. A socket buffer of the default 16 MiB takes about half of that, so the rest is repaired. The hold takes 4M updates, and the sender retains 13M.

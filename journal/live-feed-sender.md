@@ -43,6 +43,7 @@ A call was one system call for each line and publisher, so one update a call sto
 - A caller whose queue is 100 µs old sends it itself, so a thread without a CPU costs latency and no update.
 - Joined calls have the first one's feed time, which overstates the others' ages by one send.
 - The thread stops answering probes 100 ms after the last call. A call slews the clock by the drift since the previous one, which a reply just before it would not have allowed for.
+- The first exit handler deadlocked when a signal handler called `exit` inside a send. It and the destructor now leave such a sender alone.
 - `furlong feed` already sends all that is due in one call, so it turns the queue off, and stays on one CPU.
 
 `feed_sender_bench cpp|c RATE`, with a key, two lines and one receiver on loopback; three alternating runs against the library of 8daf250, on six CPUs of a busy machine. Latency ends at the receiver, in µs. No update was lost.
