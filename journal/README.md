@@ -58,6 +58,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Running without UDP offloads](socket-accelerators.md)
 - [Sending and arbitrating live feed format 2](live-feed-sender.md)
 - [One loop for each role, over a two-way transport](host-loop.md)
+- [Many streams in one daemon](many-streams.md)
+- [Partitions: a design, not built yet](partitions.md)
 - [A relay joins what it receives before it forwards it](relay-batching.md)
 - [Leaving a slow relay](relay-selection.md)
 - [A rotation of forwarding hosts](relay-rotation.md)

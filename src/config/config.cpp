@@ -70,7 +70,7 @@ void read_recovery(ConfigTable table, ClusterConfig& cluster) {
 void read_failover(ConfigTable table, ClusterConfig& cluster) {
   // A shorter timeout takes scheduling delays for crashes (journal/bugs/default-takeover-timeout.md).
   // A large max_age implies hosts that sleep or share cores, and no reader that would gain (journal/continuation.md).
-  cluster.takeover_timeout_ns = std::clamp(cluster.max_age_ns / 4, 20 * kMillisecondNs, 50 * kMillisecondNs);
+  cluster.takeover_timeout_ns = std::clamp(cluster.max_age_ns / 2, 20 * kMillisecondNs, 50 * kMillisecondNs);
   table.read_duration("takeover_timeout", cluster.takeover_timeout_ns, {kMillisecondNs, 60 * kSecondNs});
   table.read_power_of_two("retained_feed_updates", cluster.retained_feed_updates, {1 << 10, 1 << 28});
   table.reject_unknown_keys();
@@ -262,8 +262,9 @@ const Config& find_stream(const ClusterFile& file, const std::string& name) {
     names.emplace_back(config.cluster.stream);
   }
   throw ConfigError(fmt::format("{}: {}; expected one of {}", file.shared.path,
-                                name.empty() ? "the file has several streams, and no stream is selected"
-                                             : fmt::format(R"(the file has no stream "{}")", escape_text(name)),
+                                name.empty()
+                                    ? "the file has several streams, so pass --stream, or set the option `stream`"
+                                    : fmt::format(R"(the file has no stream "{}")", escape_text(name)),
                                 fmt::join(names, ", ")));
 }
 

@@ -106,7 +106,8 @@ NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& relo
       sockets_(std::move(sockets)),
       segment_file_(segment_file),
       periodic_task_(std::move(periodic_task)),
-      log_states_(kLogRules.size()) {
+      log_states_(kLogRules.size()),
+      has_thread_(has_thread) {
   if (segment_file_ != nullptr) {
     events_.emplace(reloader.get_config(), reloader.get_host(), statistics_file.get_role(), counters_,
                     segment_file_->get_view(), statistics_mirror_);
@@ -117,7 +118,7 @@ NodeMonitor::NodeMonitor(StatisticsFile& statistics_file, HostListReloader& relo
 }
 
 NodeMonitor::~NodeMonitor() {
-  if (!thread_.joinable()) record_changes();
+  if (!has_thread_) record_changes();
 }
 
 void NodeMonitor::run_thread(const std::stop_token& stop_token) {
@@ -148,7 +149,8 @@ void NodeMonitor::run_checks() {
   if (segment_file_ != nullptr) check_freshness();
   if (segment_file_ != nullptr && check_count_ % kCompletenessIntervalCheckCount == 0) check_completeness();
   if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
-    get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
+    if (has_thread_)  // Otherwise the owner restarts the stream.
+      get_logger()->error("the segment file was removed or replaced; restart this process to create it again");
     is_segment_removed_.store(true, std::memory_order_relaxed);
   }
 }
@@ -244,11 +246,13 @@ void NodeMonitor::log_publisher_state() {
 }
 
 void NodeMonitor::log_changes() {
+  const bool is_in_receiver = statistics_file_.get_role() == Role::kRecovery && !reloader_.get_host().is_recovery;
   const std::int64_t now_ns = get_time_ns();
   for (std::size_t index = 0; index < kLogRules.size(); ++index) {
     const LogRule& rule = kLogRules[index];
     LogState& state = log_states_[index];
     const std::uint64_t value = counters_[rule.counter].get();
+    if (is_in_receiver && rule.counter == kEpochCounter) continue;
     if (value == state.logged_value || now_ns < state.next_log_time_ns) continue;
     std::string detail =
         rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";

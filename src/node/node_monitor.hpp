@@ -63,6 +63,7 @@ class NodeMonitor {
   const SegmentFile* segment_file_;
   std::function<void()> periodic_task_;
   std::vector<LogState> log_states_;
+  bool has_thread_;
   PathMonitor path_monitor_{counters_};
   InvalidInstrumentCounter invalid_instruments_;
   std::optional<EventCollector> events_;  // Of a writer.

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <tuple>
 
+#include "config/config_authentication.hpp"
 #include "node/relay_thread.hpp"
 #include "os/logger.hpp"
 #include "os/page_population.hpp"
@@ -41,13 +42,12 @@ StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Ro
                    .idle_strategy = is_relay_spinning(host_) ? std::optional(IdleStrategy::kSpin) : std::nullopt});
   }
   for (const Config* config : list_host_streams(file, host_name, role)) {
-    try {
-      start_stream(add_stream(*config));
-    } catch (const ConfigError&) {
-      throw;
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(fmt::format(R"(stream "{}": {})", config->cluster.stream, error.what()));
-    }
+    check_keys(config->cluster, false);
+    restart_stream(add_stream(*config));
+  }
+  if (!streams_.empty() && std::ranges::all_of(streams_, [](const Stream& stream) { return !stream.node; })) {
+    throw std::runtime_error(
+        fmt::format(R"(stream "{}": {})", streams_.front().config.cluster.stream, streams_.front().start_error));
   }
   logged_unrouted_count_ = count_unrouted_datagrams();  // Those of streams that had not started yet.
 }
@@ -137,7 +137,11 @@ void StreamPool::reload_streams() {
     // If the host keeps the stream in another role, the stream's reloader refuses that.
     if (const auto config = std::ranges::find(taken_configs, name, get_name); config != taken_configs.end()) {
       const bool has_role = std::erase(configs, *config) != 0;
-      if (reload_hosts(stream, [&] { return (*config)->cluster; }) && has_role) stream.config = **config;
+      if (reload_hosts(stream, [&] { return (*config)->cluster; }) && has_role) {
+        // A running stream keeps its other settings, also when it restarts. One that cannot start may need new ones.
+        if (!stream.node) stream.config = **config;
+        stream.config.cluster.set_hosts((*config)->cluster.hosts);
+      }
       if (has_role || stream.node) return false;
     }
     stream.node.reset();

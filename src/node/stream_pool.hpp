@@ -19,7 +19,7 @@ namespace furlong {
 // Invariant: starting, stopping or restarting a stream changes nothing that another stream uses.
 class StreamPool {
  public:
-  // Returns with every stream running. Throws std::runtime_error if one cannot start.
+  // Throws std::runtime_error if no stream can start. Otherwise maintain_streams retries those that cannot.
   StreamPool(const ClusterFile& file, const std::string& host_name, Role role);
 
   // Call it ten times a second. It runs each stream's monitor, restarts a stream that has failed, and applies a reload.

@@ -148,6 +148,16 @@ def test_receiver_restarts_only_the_stream_whose_segment_was_removed(venues):
     assert receivers["nyse"]["counters"]["sequence"] > first_receivers["nyse"]["counters"]["sequence"]
 
 
+def test_receiver_starts_although_one_stream_cannot(venues):
+    obstacle = venues.directory / "gamma" / "furlong-arca.segment"
+    obstacle.mkdir(parents=True)
+    receiver = venues.start_daemon("receiver", "gamma")
+    wait_for_output(receiver, "running:")
+    assert set(venues.find_daemons("gamma", "receiver")) == {"nyse", "iex"}
+    obstacle.rmdir()
+    wait_until(lambda: "arca" in venues.find_daemons("gamma", "receiver"), "the stream has started")
+
+
 def test_supervised_publisher_runs_a_process_for_each_stream_of_its_host(venues):
     assert "one of nyse, arca" in venues.run_command(
         "publisher", venues.config_path, "--host", "beta", expected_status=78

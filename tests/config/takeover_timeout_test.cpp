@@ -13,9 +13,10 @@ std::int64_t get_default_timeout_ns(std::string_view max_age) {
 }
 
 // It must exceed a few scheduler time slices, and stay below a reader's default max_lag_ns.
-TEST(TakeoverTimeout, DefaultIsAQuarterOfMaxAgeWithin20To50Milliseconds) {
+TEST(TakeoverTimeout, DefaultIsHalfOfMaxAgeWithin20To50Milliseconds) {
   EXPECT_EQ(get_default_timeout_ns("1ms"), 20 * kMillisecondNs);
-  EXPECT_EQ(get_default_timeout_ns("100ms"), 25 * kMillisecondNs);
+  EXPECT_EQ(get_default_timeout_ns("50ms"), 25 * kMillisecondNs);
+  EXPECT_EQ(get_default_timeout_ns("100ms"), 50 * kMillisecondNs);
   EXPECT_EQ(get_default_timeout_ns("1s"), 50 * kMillisecondNs);
 }
 

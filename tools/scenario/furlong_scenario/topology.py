@@ -95,7 +95,7 @@ def plan_topology(scenario: Scenario) -> Topology:
 def get_takeover_timeout_ns(scenario: Scenario) -> int:
     if timeout := scenario.cluster.get("failover", {}).get("takeover_timeout"):
         return parse_duration_ns("cluster.failover.takeover_timeout", timeout)
-    return min(max(get_max_age_ns(scenario) // 4, MIN_DEFAULT_TAKEOVER_TIMEOUT_NS), 50 * MILLISECOND_NS)
+    return min(max(get_max_age_ns(scenario) // 2, MIN_DEFAULT_TAKEOVER_TIMEOUT_NS), 50 * MILLISECOND_NS)
 
 
 def get_max_age_ns(scenario: Scenario) -> int:
