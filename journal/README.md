@@ -53,6 +53,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [One envelope, authentication and its nonces](authentication.md)
 - [Sending from the publishing thread against a sender thread](sender-thread.md)
 - [Where the 7 µs of one send goes](send-cost.md)
+- [A sender for each path](racing-senders.md)
 - [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)
 - [One destination never delays another](destination-isolation.md)
 - [Running without UDP offloads](socket-accelerators.md)

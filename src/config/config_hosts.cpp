@@ -91,7 +91,7 @@ FileHost read_host(ConfigTable& table, const ClusterConfig& cluster, bool has_st
     table.reject_value("mirror_address", "requires network.mirror_group");
   read_roles(table, cluster.transport, file_host);
   table.read_path("directory", host.directory);
-  if (host.is_recovery) host.ring_slots = kRecoveryRingSlots;
+  if (host.is_recovery) host.ring_slots = std::max(kRecoveryRingSlots, get_min_recovery_ring_slots(cluster));
   read_ring_slots(table, host);
   file_host.has_ring_slots = table.has_key("ring_slots");
   if (has_stream_tables) {

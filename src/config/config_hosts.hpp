@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <optional>
 #include <span>
 
@@ -20,6 +21,11 @@ struct FileHost {
 // Also sets cluster.hosts. Read [network] first.
 [[nodiscard]] std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster,
                                                bool has_stream_tables);
+
+// A server's ring must outlast the recovery of a large table.
+[[nodiscard]] inline std::uint64_t get_min_recovery_ring_slots(const ClusterConfig& cluster) noexcept {
+  return 2 * std::bit_ceil<std::uint64_t>(cluster.max_instruments);
+}
 
 // These read keys that a stream can override.
 void read_ring_slots(ConfigTable& table, HostConfig& host);

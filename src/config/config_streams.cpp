@@ -147,7 +147,9 @@ void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Conf
     host.is_publisher = contains_name(publisher_names, host.name);
     if (!host.is_publisher && file_host.streams && !contains_name(*file_host.streams, config.cluster.stream)) continue;
     host.is_recovery = host.is_publisher || file_host.has_recovery_role;
-    if (!file_host.has_ring_slots) host.ring_slots = host.is_recovery ? kRecoveryRingSlots : kRingSlots;
+    if (!file_host.has_ring_slots)
+      host.ring_slots =
+          host.is_recovery ? std::max(kRecoveryRingSlots, get_min_recovery_ring_slots(config.cluster)) : kRingSlots;
     read_ring_slots(table, host);
     const auto& [writer_cpus, recovery_cpus] = file_host.threads;
     host.writer_cpu = writer_cpus[get_thread_index(config, writer_cpus.size())];

@@ -111,6 +111,14 @@ TEST(StreamsConfigTest, DerivesBatchIntervalFromFullestReceiverThread) {
   EXPECT_EQ(get_interval_ns("network.batch_interval = '0s'"), 0);
 }
 
+TEST(StreamsConfigTest, SizesServersRingForItsTable) {
+  const ClusterFile file = parse_file("", "max_instruments = 1_500_000");
+  EXPECT_EQ(find_host(file.streams[0].cluster, "b").ring_slots, 1U << 18U);
+  EXPECT_EQ(find_host(file.streams[1].cluster, "b").ring_slots, 1U << 22U);
+  const std::string text = "stream = 's'\nmax_instruments = 1_500_000\nhosts = [{name = 'a', roles = ['publisher']}]";
+  EXPECT_EQ(parse_config(text, "c.toml").cluster.hosts[0].ring_slots, 1U << 22U);
+}
+
 TEST(StreamsConfigTest, LetsLinkedHandlerIgnoreInheritedFeed) {
   const ClusterFile file = parse_file("[feed]\nrate = 5", "feed = {source = 'linked', age_from = 'arrival'}");
   EXPECT_TRUE(file.streams[0].has_feed_table);
