@@ -200,6 +200,7 @@ ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
   std::vector<ConfigTable> stream_tables = root.get_tables("streams");
   ConfigTable network_table = root.get_table("network");
   const AuthenticationConfig authentication = read_authentication(network_table);
+  if (!stream_tables.empty()) network_table.accept_key("batch_interval");
   read_network(network_table, cluster);
   AuthenticationConfig feed_authentication;
   if (stream_tables.empty()) feed_authentication = read_stream_tables(root, file.shared);

@@ -109,6 +109,7 @@ TEST(StreamsConfigTest, DerivesBatchIntervalFromFullestReceiverThread) {
   EXPECT_EQ(get_interval_ns("publishers = ['b']"), 0) << "no thread has both streams";
   EXPECT_EQ(get_interval_ns("max_age = '20us'"), 5 * kMicrosecondNs);
   EXPECT_EQ(get_interval_ns("network.batch_interval = '0s'"), 0);
+  EXPECT_EQ(parse_file("[network]\nbatch_interval = '9ns'").streams[1].cluster.batch_interval_ns, 9);
 }
 
 TEST(StreamsConfigTest, SizesServersRingForItsTable) {
