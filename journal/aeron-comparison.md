@@ -181,3 +181,40 @@ aeron --send-interval-ns 3000  2 (2-2)  14.4 (14.2-15.4)  83.9 (71.1-112)  103 (
 
 This benchmark does not time the opening, and nothing else on its path has changed much since 53020d0. So the differences from that set are the machine's: Aeron's own rate fell from 97 to 69M/s.
 The tail of 131 µs did not recur, here or in five earlier runs with 45 µs against 32. Three traces of the publisher's CPU showed no preemption by a thread of the product.
+
+## At 964edbc: what the ring alone can do
+
+The target was now twice Aeron's highest rate. Aeron's best setting had been missed: publishing calls of 1,024 updates, sent at once, gave it 75 to 126M/s where packing for 20 µs gave 44 to 59.
+
+`ring_fan_out` is Furlong's ring without admission, freshness or a table, which is what Aeron offers, except that its writer never waits and each slot is validated. `--table-thread` adds the
+writer's table on another thread. Every unpaced row has `--rate 0 --batch 1024 --seconds 1`, and Aeron `--send-interval-ns 0 --mtu 65504`. Each cell has three alternating runs, in M updates/s.
+An unpaced Furlong laps its readers, so a rate with gaps is the writer's and not theirs.
+
+| Variant | Zen 3 without AVX-512, 20 readers | Gaps | Zen 5, 4 readers: median and range | Gaps |
+|---|---|---|---|---|
+| Aeron | 92, 92, 111 | 0 | 170 (148-213) | 0 |
+| Aeron, whose readers keep state | 61, 77, 79 | 0 | 94 (86-128) | 0 |
+| The ring without readers | 131, 127, 128 | | | |
+| The ring | 77, 65, 104 | 0, 0, 132 | 174 (158-208) | 0-1 |
+| The ring, with a reader backoff of 10 µs | 115, 77, 127 | 166, 0, 250 | | |
+| The ring and a table thread; on Zen 3 with that backoff | 50, 59, 68 | 0 | 111 (99-123) | 0 |
+| Furlong without readers | 58, 35, 57 | | 76 (67-77) | |
+| The same at 8612665 | 52, 54, 57 | | 65 (62-72) | |
+| Furlong, `--updates-only` | 43, 36, 33 | 16, 10, 0 | 80 (60-92) | 0-9 |
+| The same with a reader backoff of 20 µs | 45, 34, 35 | 20, 1, 0 | | |
+| Furlong, whose readers keep state | 48, 34, 45 | 78, 40, 70 | 78 (72-84) | 0-27 |
+
+| Zen 3, 20 readers at 10M/s | Furlong | Aeron | Ratio of the medians | Target |
+|---|---|---|---|---|
+| p50, µs | 1.15, 1.22, 1.32 | 1.96, 1.79, 2.01 | 0.62 | 0.5 |
+| p99.9, µs | 68, 224, 293 | 52, 141, 67 | 3.4 | 1 |
+
+All three targets are missed. The tail was not traced; 8612665 had 192, 65 and 81 µs in the same set, and three earlier runs had 211, 77 and 87 against Aeron's 50, 81 and 50.
+
+- **Twice Aeron's rate is above the ring's own limit.** With no reader and no table, the benchmark's generator and one non-temporal line for each update allow 1.4 times Aeron's rate on Zen 3. On Zen 5 the two are equal.
+  Aeron stores 40 bytes an update, and Furlong 68.
+- **A table thread does not reach Aeron either.** The table's thread becomes the limit, since it must also read the slots back. It gains up to 40% over the product on Zen 5, part of which is the admission that it omits, and costs a core.
+  The writer would have to wait for that thread before it laps it, and at each change of a symbol. It stays a benchmark.
+- **Readers that keep up slow the writer** on the Zen 3 guest: from 57 to about 34M/s, and the ring alone from 128 to about 70. Readers that have fallen behind cost it far less. A backoff does not help. Four readers on Zen 5 cost nothing.
+  The probable cause is that a reader at the ring's end prefetches unwritten slots, in software and in hardware, which each store must then invalidate. That was not verified. The remedy to try is a reader that stays a few hundred slots behind during a long burst.
+  A paced run of 40M/s was not held there either: the publisher reached 24 to 33M/s.
