@@ -53,7 +53,8 @@ The second thread matters most in bursts, in which one thread that encodes every
 
 **The default is one thread.** It has most of the gain at no further core, so it is right on two cores too. `deployed` sets `mirror_cpu`, and so needs 30 cores instead of 28.
 
-**Costs.** Each update is encoded twice, at 10 ns each. The paths' datagrams overlap, so a receiver verifies and decodes some duplicates that it used to drop unread.
+**Costs.** Each update is encoded twice, at 10 ns each. The paths' datagrams overlap, so a receiver verifies and decodes duplicates that it used to drop unread: in the simulation with equally fast paths, 6,685 updates in 200 ms
+instead of none. Only a later path's datagrams are still all dropped.
 A host whose one path is dead gets an isolated update up to 25 µs later.
 
 ## What failed, or was not built

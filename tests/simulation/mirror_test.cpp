@@ -78,6 +78,7 @@ class Mirroring : public testing::Test {
 
 // The paths' datagrams end at different updates, so only those of a later path consist of second copies.
 TEST_F(Mirroring, DropsSecondCopiesWithoutDecodingThem) {
+  EXPECT_TRUE(are_readers_undisturbed_for(200 * kMillisecondNs));
   world_.network.impair({.end_ns = kForeverNs, .port_mask = 1, .delay_ns = kMillisecondNs, .live_path_mask = 2});
   world_.run_for(2 * kMillisecondNs);
   const std::uint64_t decoded_count = get_count(kLastHost, Counter::kDuplicateUpdates);
