@@ -1,5 +1,7 @@
 #include "segment/segment_writer.hpp"
 
+#include <utility>
+
 #include <algorithm>
 
 namespace furlong {
@@ -51,28 +53,40 @@ void SegmentWriter::append_first_record(const Update& update) noexcept {
   table_writer_.skip_records(ring_writer_.get_cursor());
 }
 
+void SegmentWriter::prepare_install(std::span<const InstrumentState> instruments, std::uint64_t first_id,
+                                    const detail::UserValueTable& user_values) noexcept {
+  if (first_id == 0) discard_table();
+  // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
+  const std::uint64_t previous_count = table_writer_.get_instrument_count();
+  for (auto instrument_id = static_cast<std::uint32_t>(first_id);
+       !has_install_changed_symbols_ && instrument_id < std::min<std::uint64_t>(previous_count, instruments.size());
+       ++instrument_id)
+    has_install_changed_symbols_ = peek_symbol(instrument_id) != instruments[instrument_id].symbol;
+  table_writer_.store_entries(instruments, first_id, user_values);  // The generation guards it.
+  directory_.assign_symbols(first_id, instruments.size(),
+                            [&](std::uint32_t instrument_id) { return instruments[instrument_id].symbol; });
+}
+
 void SegmentWriter::install(const StreamPosition& position, std::span<const InstrumentState> entries,
                             const ClockBound& clock_bound, std::uint64_t flags, const EpochStart& epoch_start,
-                            const detail::UserValueTable& user_values) noexcept {
-  discard_table();
+                            const detail::UserValueTable& user_values, std::uint64_t prepared_count) noexcept {
+  const std::span instruments = entries.first(entries.size() - position.former_symbol_count);
+  prepare_install(instruments, prepared_count, user_values);
   directory_.clear_former_symbols();
   for (const InstrumentState& entry : entries.last(position.former_symbol_count)) {
     directory_.append_former_symbol(FormerSymbol::from_entry(entry));
   }
-  entries = entries.first(entries.size() - position.former_symbol_count);
   store_former_symbols(0);
-  // A new writer's count is 0, so it trusts nothing that its predecessor left in the table.
   const std::uint64_t previous_count = table_writer_.get_instrument_count();
-  bool has_same_symbols = previous_count != 0 && previous_count <= entries.size();
-  for (std::uint32_t instrument_id = 0; has_same_symbols && instrument_id < previous_count; ++instrument_id)
-    has_same_symbols = peek_symbol(instrument_id) == entries[instrument_id].symbol;
-  table_writer_.install_entries(entries, user_values, position.feed_gap);  // The generation guards it.
+  const bool has_same_symbols = !std::exchange(has_install_changed_symbols_, false) && previous_count != 0 &&
+                                previous_count <= instruments.size();
+  table_writer_.finish_install(instruments.size(), position.feed_gap);
   const std::uint64_t cursor = ring_writer_.get_cursor();
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.feed_generation);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
   state_ = {position, cursor, cursor, clock_bound, flags, epoch_start, cursor, 0, feed_mark};
   state_.install_partial_count = position.get_feed_position().partial_update_count;
-  directory_.synchronize(entries.size(), [&](std::uint32_t instrument_id) { return entries[instrument_id].symbol; });
+  directory_.truncate(instruments.size());
   if (!has_same_symbols) mark_symbol_change();
   store_shared(header_->symbol_generation, ++generation_, std::memory_order_relaxed);
   write_checkpoint();

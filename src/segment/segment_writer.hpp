@@ -73,8 +73,12 @@ class SegmentWriter : public SegmentView {
   // Replaces the table and the stream position. Readers see a gap. `entries` has position.instrument_count instruments,
   // and then position.former_symbol_count former symbols.
   void install(const StreamPosition& position, std::span<const InstrumentState> entries, const ClockBound& clock_bound,
-               std::uint64_t flags, const EpochStart& epoch_start = {},
-               const detail::UserValueTable& user_values = {}) noexcept;
+               std::uint64_t flags, const EpochStart& epoch_start = {}, const detail::UserValueTable& user_values = {},
+               std::uint64_t prepared_count = 0) noexcept;
+  // Does the part of an install for the instruments from first_id on, which are all that earlier calls have not done.
+  // The segment has no table from first_id = 0 until install(), whose prepared_count is the last size of `instruments`.
+  void prepare_install(std::span<const InstrumentState> instruments, std::uint64_t first_id,
+                       const detail::UserValueTable& user_values) noexcept;
 
   // Commits, and rewrites whatever a snapshot reads and was damaged. Returns the number of such parts. It reads the
   // whole table.
@@ -271,6 +275,7 @@ class SegmentWriter : public SegmentView {
   std::uint64_t table_lag_;
   std::uint64_t next_checkpoint_position_ = 0;
   bool has_table_ = false;
+  bool has_install_changed_symbols_ = false;
   ProgressSignal* update_signal_ = nullptr;
 };
 

@@ -34,8 +34,20 @@ class SymbolDirectory {
   // Follows a replacement of the table. get_symbol(id) is the symbol of each id below instrument_count.
   template <typename GetSymbol>
   void synchronize(std::uint64_t instrument_count, GetSymbol get_symbol) noexcept {
+    truncate(instrument_count);
+    assign_symbols(0, instrument_count, get_symbol);
+  }
+  // The same in parts.
+  void truncate(std::uint64_t instrument_count) noexcept {
     for (; nodes_.size() > instrument_count; nodes_.pop_back()) assign_symbol(nodes_.size() - 1, {});
-    for (std::uint32_t instrument_id = 0; instrument_id < instrument_count; ++instrument_id) {
+  }
+  template <typename GetSymbol>
+  void assign_symbols(std::uint64_t first_id, std::uint64_t end_id, GetSymbol get_symbol) noexcept {
+    constexpr std::uint32_t kPrefetchDistance = 16;
+    for (auto instrument_id = static_cast<std::uint32_t>(first_id); instrument_id < end_id; ++instrument_id) {
+      if (const std::uint32_t later_id = instrument_id + kPrefetchDistance;
+          later_id >= nodes_.size() && later_id < end_id)
+        prefetch_symbol(get_symbol(later_id));
       if (!has_symbol(instrument_id, get_symbol(instrument_id)))
         assign_symbol(instrument_id, get_symbol(instrument_id));
     }

@@ -14,6 +14,7 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
+constexpr std::uint64_t kInstallPartsPerWindow = 8;  // 65,536 instruments by default, which take 5 to 50 ms.
 // After this time, probably no server that still runs has reached a snapshot's position.
 constexpr std::int64_t kMaxSnapshotPendingNs = 250 * kMillisecondNs;
 // A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
@@ -59,6 +60,7 @@ void Receiver::on_fragments(const DatagramBatch& batch, const Endpoint& source, 
 
 void Receiver::follow(const Epoch& epoch) noexcept {
   if (epoch <= epoch_) return;
+  finish_install();
   epoch_ = epoch;
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
@@ -122,6 +124,7 @@ StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
 }
 
 void Receiver::start_snapshot() noexcept {
+  finish_install();
   is_synchronized_ = false;
   assembler_.reset();
   repair_requester_->finish_transfer();
@@ -286,7 +289,7 @@ std::uint64_t Receiver::get_minimum_snapshot_sequence() const noexcept {
 void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   assembler_.set_base(transition_.get_table_version());
   const StreamPosition position = message.read<ChunkHeader>().position;
-  if (!is_entering_by(Method::kSnapshot) || !transition_.accept_snapshot(position) ||
+  if (!is_entering_by(Method::kSnapshot) || installed_count_ != 0 || !transition_.accept_snapshot(position) ||
       !assembler_.add_chunk(message, get_minimum_snapshot_sequence())) {
     return;
   }
@@ -296,10 +299,18 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
   if (assembler_.is_complete()) install_snapshot();
 }
 
+// A large table takes longer than the live socket and the servers' rings last, so live data is read between the parts.
 void Receiver::install_snapshot() noexcept {
+  const std::span instruments = assembler_.get_instruments();
+  if (const std::uint64_t end = installed_count_ + context_.config.reorder_window_updates / kInstallPartsPerWindow;
+      end < instruments.size()) {
+    writer_.prepare_install(instruments.first(end), std::exchange(installed_count_, end), assembler_.get_user_values());
+    is_install_step_due_ = false;
+    return;
+  }
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
   writer_.install(position, assembler_.make_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
-                  assembler_.get_user_values());
+                  assembler_.get_user_values(), std::exchange(installed_count_, 0));
   assembler_.reset();
   snapshot_requester_->finish_transfer();
   finish_transition();
@@ -385,6 +396,7 @@ void Receiver::finish_batch(std::int64_t now_ns) noexcept {
 
 bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
   live_drained_ns_ = now_ns;
+  is_install_step_due_ = true;
   if (shards_) {
     shards_->release_batches(now_ns, [&](const DatagramBatch& batch, const Endpoint& source) {
       on_datagrams(batch, source, std::max(now_ns, shards_->get_last_arrival_ns()));
@@ -475,10 +487,8 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   // A chunk below the applied updates is of no use, and the window extends at three quarters.
   const std::uint64_t window_size = context_.config.get_reorder_window_size();
   assembler_.apply_updates(window_, highest_live_sequence_ - std::min(highest_live_sequence_, window_size / 8 * 5));
-  if (assembler_.is_complete()) {
-    install_snapshot();
-    return finish_batch(now_ns);
-  }
+  if (assembler_.is_complete() && (installed_count_ == 0 || is_install_step_due_)) install_snapshot();
+  if (is_synchronized_) return finish_batch(now_ns);
   if (assembler_.is_refuted()) {
     context_.counters[Counter::kSnapshotsRefused].add();
     return start_snapshot();

@@ -109,7 +109,11 @@ class Receiver {
   void on_repair(const DataMessage& data, std::uint32_t host_index, std::int64_t now_ns) noexcept;
   bool store_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
+  // Installs the next part of a complete snapshot.
   void install_snapshot() noexcept;
+  void finish_install() noexcept {
+    while (installed_count_ != 0) install_snapshot();
+  }
   void on_status(const Message& message, std::int64_t now_ns) noexcept;
   // No server has the first hole.
   void abandon_repairs(std::int64_t now_ns) noexcept;
@@ -153,6 +157,8 @@ class Receiver {
   // Every sequence below it exists. Repairs do not raise it, since another host's can overtake queued live datagrams.
   std::uint64_t highest_live_sequence_ = 0;
   std::uint32_t publisher_address_ = 0;
+  std::uint64_t installed_count_ = 0;   // Instruments of an unfinished install.
+  bool is_install_step_due_ = false;    // The live socket was drained since the last one.
   std::uint64_t unrepairable_end_ = 0;  // A snapshot below it needs an update that the servers have refused.
   // The newest heartbeat, which counts once everything before its sequence is written.
   std::uint64_t heartbeat_sequence_ = 0;

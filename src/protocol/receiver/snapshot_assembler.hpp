@@ -47,6 +47,9 @@ class SnapshotAssembler {
     return has_all_entries() && next_sequence_ == position_->next_sequence && !is_refuted_;
   }
   [[nodiscard]] const RangeSet& get_received() const noexcept { return received_; }
+  [[nodiscard]] std::span<const InstrumentState> get_instruments() const noexcept {
+    return {entries_.get_data(), instrument_count_};
+  }
   // Of a complete table: the instruments, and then the former symbols.
   [[nodiscard]] std::span<const InstrumentState> make_entries() noexcept;
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }

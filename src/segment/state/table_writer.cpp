@@ -268,9 +268,9 @@ void TableWriter::rewrite_row(std::uint32_t instrument_id) noexcept {
   end_write(version, get_state(instrument_id).sequence);
 }
 
-void TableWriter::install_entries(std::span<const InstrumentState> entries, const detail::UserValueTable& user_values,
-                                  detail::FeedGapMark feed_gap) noexcept {
-  for (std::uint32_t instrument_id = 0; instrument_id < entries.size(); ++instrument_id) {
+void TableWriter::store_entries(std::span<const InstrumentState> entries, std::uint64_t first_id,
+                                const detail::UserValueTable& user_values) noexcept {
+  for (auto instrument_id = static_cast<std::uint32_t>(first_id); instrument_id < entries.size(); ++instrument_id) {
     const InstrumentState& state = entries[instrument_id];
     grow_rows(instrument_id + std::uint64_t{1});
     detail::visit_user_kinds(rows_.get_stored_kinds(state), [&](std::uint32_t kind_index) {
@@ -279,8 +279,6 @@ void TableWriter::install_entries(std::span<const InstrumentState> entries, cons
     set_state(instrument_id, state);
     store_row(instrument_id, state.sequence);
   }
-  instrument_count_ = entries.size();
-  feed_gap_ = feed_gap;
 }
 
 bool TableWriter::adopt_entries(std::uint64_t position, std::uint64_t instrument_count,

@@ -74,7 +74,17 @@ class TableWriter {
 
   // Replaces the table. The caller guards these stores.
   void install_entries(std::span<const InstrumentState> entries, const detail::UserValueTable& user_values,
-                       detail::FeedGapMark feed_gap) noexcept;
+                       detail::FeedGapMark feed_gap) noexcept {
+    store_entries(entries, 0, user_values);
+    finish_install(entries.size(), feed_gap);
+  }
+  // The same in parts.
+  void store_entries(std::span<const InstrumentState> entries, std::uint64_t first_id,
+                     const detail::UserValueTable& user_values) noexcept;
+  void finish_install(std::uint64_t instrument_count, detail::FeedGapMark feed_gap) noexcept {
+    instrument_count_ = instrument_count;
+    feed_gap_ = feed_gap;
+  }
 
   // Takes over the first instrument_count shared rows from a dead writer, as of a checkpoint at `position`. Rows can be
   // newer than that, so redo_record must follow for each later record, and then repair_entries. False if a row is
