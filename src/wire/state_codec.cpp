@@ -110,7 +110,8 @@ std::size_t pack_entry(const InstrumentState& entry, const InstrumentState& prev
 std::size_t unpack_entry(std::span<const std::byte> source, InstrumentState& entry) noexcept {
   auto* const bytes = reinterpret_cast<std::byte*>(&entry);
 #if defined(__x86_64__)
-  if (source.size() >= kMaxEncodedStateSize && __builtin_cpu_supports("ssse3")) return unpack_words(source.data(), bytes);
+  if (source.size() >= kMaxEncodedStateSize && __builtin_cpu_supports("ssse3"))
+    return unpack_words(source.data(), bytes);
 #endif
   return unpack_bytes(source, bytes);
 }

@@ -167,6 +167,43 @@ TEST_F(PartlyAnsweredRepair, ContinuesIfAStatusOvertakesADescheduledSender) {
   EXPECT_EQ(counters[Counter::kRecoveryOverruns].get(), 0U);
 }
 
+// A complete snapshot of 16 instruments takes four parts.
+class InstallInParts : public ReceiverTest {
+ protected:
+  InstallInParts() {
+    config.reorder_window_updates = 24;
+    for (std::size_t index = 0; index < entries.size(); ++index)
+      entries[index] = {.sequence = index + 1, .is_defined = 1, .symbol = {{static_cast<char>('A' + index)}}};
+    receiver.on_datagrams(
+        encoder.encode_chunks({.epoch = kEpoch, .next_sequence = 17, .instrument_count = 16}, {0, entries}, {0, 16}),
+        context.get_endpoint(1, Port::kRecovery), 0);
+  }
+
+  std::array<InstrumentState, 16> entries;
+};
+
+TEST_F(InstallInParts, ReadsAndRepairsLiveDataInBetween) {
+  receive_live_update(18);
+  poll_until(10 * kMillisecondNs);
+  EXPECT_GT(counters[Counter::kRepairRequestsSent].get(), 0U);
+  receive_live_update(17);
+  for (int part = 0; part < 3; ++part) {
+    ASSERT_FALSE(writer.has_table());
+    receiver.on_live_socket_drained(poll_time_ns);
+    receiver.poll(poll_time_ns);
+  }
+  ASSERT_TRUE(receiver.is_synchronized());
+  EXPECT_EQ(writer.get_state().next_sequence, 19U);
+  for (std::uint32_t index = 1; index < entries.size(); ++index) EXPECT_EQ(writer.get_entry(index), entries[index]);
+}
+
+TEST_F(InstallInParts, EndsBeforeTheNextEpoch) {
+  receiver.follow({2, 1});
+  ASSERT_TRUE(writer.has_table());
+  EXPECT_EQ(writer.get_state().epoch, kEpoch);
+  EXPECT_EQ(writer.get_entry(15), entries[15]);
+}
+
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
   receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);
   synchronize();

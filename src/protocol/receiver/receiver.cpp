@@ -14,7 +14,7 @@ constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
-constexpr std::uint64_t kInstallPartsPerWindow = 8;  // 65,536 instruments by default, which take 5 to 50 ms.
+constexpr std::uint64_t kInstallPartsPerWindow = 8;  // A default part takes 5 to 50 ms.
 // After this time, probably no server that still runs has reached a snapshot's position.
 constexpr std::int64_t kMaxSnapshotPendingNs = 250 * kMillisecondNs;
 // A hole within this time of a backlog may be an overflow of this host's own socket, which says nothing about its link.
@@ -302,7 +302,7 @@ void Receiver::on_chunk(const Message& message, std::int64_t now_ns) noexcept {
 // A large table takes longer than the live socket and the servers' rings last, so live data is read between the parts.
 void Receiver::install_snapshot() noexcept {
   const std::span instruments = assembler_.get_instruments();
-  if (const std::uint64_t end = installed_count_ + context_.config.reorder_window_updates / kInstallPartsPerWindow;
+  if (const std::uint64_t end = installed_count_ + 1 + context_.config.reorder_window_updates / kInstallPartsPerWindow;
       end < instruments.size()) {
     writer_.prepare_install(instruments.first(end), std::exchange(installed_count_, end), assembler_.get_user_values());
     is_install_step_due_ = false;
