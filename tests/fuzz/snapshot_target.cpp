@@ -11,7 +11,7 @@ namespace {
 
 struct Source {
   StreamPosition position;
-  std::vector<InstrumentState> entries;
+  std::vector<InstrumentState> entries;  // The instruments, and then the former symbols.
 };
 
 // States of one feed at up to four points, in one or more epochs.
@@ -25,10 +25,9 @@ std::vector<Source> read_sources(FuzzInput& input) {
     for (std::uint32_t count = input.read_below(24); count != 0; --count) {
       table.apply(std::array{input.read_update(kFuzzMaxInstruments)});
     }
-    const std::span entries = table.get_entries();
+    const std::span entries = table.make_snapshot_entries();
     source = {table.get_position(), {entries.begin(), entries.end()}};
     source.position.epoch = epoch;
-    source.position.former_symbol_count = 0;
   }
   return sources;
 }
@@ -42,7 +41,8 @@ bool is_installed(const Source& source, const SegmentWriter& writer) {
   for (std::uint32_t instrument_id = 0; instrument_id < state.instrument_count; ++instrument_id) {
     if (writer.get_entry(instrument_id) != source.entries[instrument_id]) return false;
   }
-  return true;
+  return std::ranges::equal(writer.get_former_symbols(), std::span(source.entries).subspan(state.instrument_count), {},
+                            &FormerSymbol::to_entry);
 }
 
 }  // namespace
@@ -60,11 +60,16 @@ bool run_snapshot_input(FuzzInput input) {
   bool is_patched = false;  // With a right checksum, so the content can be anything, but nothing may crash.
   while (!input.is_exhausted()) {
     const Source& source = sources[input.read_below(sources.size())];
-    const std::uint64_t end = get_index_range(source.position, 0).end;
-    const std::uint64_t begin = input.read_below(end);
-    const Range ids{begin, begin + 1 + input.read_below(end - begin)};
+    const bool is_former = source.position.former_symbol_count != 0 && input.read_one_in(3);
+    const Range indexes = get_index_range(source.position, is_former ? kFirstFormerIndex : 0);
+    const std::uint64_t begin = indexes.begin + input.read_below(indexes.get_size());
+    const Range ids{begin, begin + 1 + input.read_below(indexes.end - begin)};
+    const std::span entries = source.entries;
+    const std::uint64_t instrument_count = source.position.instrument_count;
+    const EntrySpan part{indexes.begin,
+                         is_former ? entries.subspan(instrument_count) : entries.first(instrument_count)};
     const std::uint64_t base_sequence = input.read_one_in(3) ? input.read_below(source.position.next_sequence) : 0;
-    const DatagramBatch batch = encoder.encode_chunks(source.position, {0, source.entries}, ids, base_sequence);
+    const DatagramBatch batch = encoder.encode_chunks(source.position, part, ids, base_sequence);
     std::vector<std::byte> bytes(batch.bytes.begin(), batch.bytes.end());
     while (input.read_one_in(32)) {
       const std::span datagram = std::span(bytes).first(std::min(batch.datagram_size, bytes.size()));
@@ -75,6 +80,7 @@ bool run_snapshot_input(FuzzInput input) {
     receiver.on_datagrams({bytes, batch.datagram_size}, host.context.get_endpoint(input.read_below(3), Port::kRecovery),
                           test_time_ns);
     test_time_ns += input.read_below(4) * kMillisecondNs;
+    receiver.on_live_socket_drained(test_time_ns);
     receiver.poll(test_time_ns);
     reader.poll();
     filtered_reader.poll();

@@ -127,6 +127,20 @@ TEST_F(ReceiverTest, FastRepairBeyondTheReorderWindowContinuesAfterAStallOfTheSe
   EXPECT_GT(writer.get_state().next_sequence, head_sequence);
 }
 
+// Chunks would come over the same path, so only the servers' rings end such a repair.
+TEST_F(ReceiverTest, RepairWithoutAnyProgressBecomesASnapshotOnceTheServersRefuseIt) {
+  synchronize();
+  receive_live_update(config.get_reorder_window_size() + 1000);
+  poll_until(500 * kMillisecondNs);
+  EXPECT_TRUE(receiver.is_synchronized());
+  receive_status({.next_sequence = 2 + config.hosts[1].ring_slots,
+                  .unavailable_sequence = 1,
+                  .reason = StatusReason::kRepairUnavailable},
+                 poll_time_ns);
+  poll_until(501 * kMillisecondNs);
+  EXPECT_FALSE(receiver.is_synchronized());
+}
+
 // The server was descheduled, or the link dropped most of its answer.
 class PartlyAnsweredRepair : public ReceiverTest {
  protected:
