@@ -76,6 +76,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A regression under loss that was the harness](loss-measurement.md)
 - [Repairing a shared loss once](repair-coalescing.md)
 - [Recovery over a link with little spare rate](recovery-pacing.md)
+- [Repairs from many peers](peer-repairs.md)
+- [Snapshots without a build](snapshot-slices.md)
 - [Partial snapshots: numbering continues across epochs](partial-snapshots.md)
 - [A new host in 50 ms](new-host.md)
 
