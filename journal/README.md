@@ -27,6 +27,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [What readers poll, and how slots are stored](ring-polling.md)
 - [An id index beside the ring](id-index.md)
 - [What an update costs the segment's writer](table-cost.md)
+- [Eight slots at a time, and what the table still costs](slot-groups.md)
+- [How fast a daemon drains a backlog](drain-rates.md)
 - [A segment format that later releases can extend](segment-additions.md)
 - [Huge pages](huge-pages.md)
 - [Wrong updates in a build with profile feedback](strict-aliasing.md)
