@@ -74,3 +74,21 @@ Two changes were measured only together: updates in order are not copied, and a 
 The floor is the receive calls, 3.2 µs a turn, plus the kernel's copy of 80 bytes an update: about 6 ns at 1,500, assuming 20 GB/s.
 Small sends are at that floor. The worse median at 35 is unexplained; three pairs on a busy machine had the new code ahead each time.
 In the profile at 1,500, the kernel's copy is 1.6 times the three largest functions of decoding and arbitration together.
+
+### In a publisher that drains a backlog
+
+`bench/drain/profile --call-size N`, with packed frames, a key, both lines and a standby; three alternating runs, in ns an update. The machine had a load average of over 40, on which
+decoding takes about 2.5 times its time in the probe, so only the ratios count. The rooflines are an idle machine's.
+
+| Stage | 168 updates a send | 1,500 | Roofline |
+|---|---|---|---|
+| The kernel, for both lines | 22-24 | 7.0-7.9 | 4.6, twice a receive call's slope |
+| Tags | 6.4-6.5 | 3.0-4.3 | 2 |
+| Decoding | 6.7-6.8 | 5.9-6.3 | 2.1-2.5 |
+| Arbitration | 1.2-1.3 | 0.4-1.0 | |
+| The whole publisher | 56-60 | 33-37 | 25 for 40M/s |
+
+The path already uses `recvmmsg` and GRO, and admission reads the decoder's buffer. What is left is the kernel's cost for each send, about 2 µs on each line here, which only larger sends reduce.
+
+- Joining the datagrams of one send into one message for admission gained nothing: medians of 22.0M and 22.8M updates/s over eight alternating pairs, with a range of 20 to 30M. It was not kept.
+- Deferring the second line for longer would halve the kernel's share within the measured interval. Readers would be fresh no sooner, since the arrival time waits for both sockets, so it was not built.
