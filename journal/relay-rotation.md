@@ -118,6 +118,22 @@ A takeover does not need the stream's last batches: the standby continues from w
 Eight data shards with two or three parity shards were tried again in the model, at 24 MB/s with bursts of 110 MB/s. They cut the publisher's bytes only from 1.84 to 1.79 and 1.83 streams, because most batches are small,
 and raised the p99 from 6.7 to 7.6-9.1 ms. Three copies of small batches cost 2.2 streams and gained 0.05 ms.
 
+## Hosts that are short of CPU time
+
+The question: on 60 machines, hosts that lose half of their CPU time received every byte and still missed 6 to 7M updates a minute. Do they discard late shards, because the assembler's window of 256 batches,
+the reorder window or the socket's buffer is too small? Only the full cluster has such hosts and 58 paths into each.
+
+Three alternating runs of 12 s each at ec9e330. In each, 8 to 16 hosts lost over 40% of their CPU time. Cells are sums over all hosts.
+
+| Variant | Updates missed | Repairs, MB | Snapshots | Blind reader-seconds |
+|---|---|---|---|---|
+| Defaults | 19M; 7.1M; 13M | 134; 25; 41 | 3; 1; 2 | 271; 99; 127 |
+| A window of 2,048 batches, and a reorder window of 4M updates | 6.6M; 16M; 13M | 56; 76; 76 | 0; 1; 4 | 301; 312; 349 |
+| Those, and socket buffers of 64 MiB instead of 16 | 1.0M; 0.9M; 3.5M | 6; 5; 6 | 0; 0; 2 | 198; 64; 240 |
+
+The guess was the assembler's window, and it was wrong: the socket's buffer overflows while the receiver's thread does not run. The design load's scenario now has the larger buffers and reorder window, and the assembler keeps its window.
+Blindness does not change, because such a host is simply late. Not tried: defaults that grow with `max_age`, and sending no parity to a host that is out of the rotation, which would cut its input by a third.
+
 ## Overload
 
 Scaled to a tenth (22 hosts with 40 MB/s out and 25 MB/s in, 4,000 instruments, rings of an eighth), on a busy machine, one run each with three bursts of 1 s:
