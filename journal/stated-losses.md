@@ -21,9 +21,14 @@
 ## Rule
 
 A publisher announces its stated sequence to the others before it writes the gap, and then every 5 ms. Each keeps the maximum. Once its feed has reached that sequence, its table has a feed gap there or later,
-and it neither copies nor continues a table without one. One bit of the feed mark says that the session has had a stated loss. A publisher that restarts takes its segment's last gap as the bound.
+and it neither copies nor continues a table without one. One bit of the feed mark says that the session has had a stated loss. A publisher without a stated sequence takes the last gap of a marked state as the bound:
+its own segment, or the status by which its election judges the stream.
 
 The bound was first announced too. Seed 3386 with `reported_losses` showed the cost: the last gap was that of a later snapshot, so a restart gave every reader another gap.
+
+Only the segment counted at first. With real processes and no partition, a standby that was down during the loss then rewound, was more complete, and took over within 25 ms, before it had installed the stream's table.
+The restarted active publisher had only a bound, and so announced nothing. The same happened after both publishers lost their segments. In a quiet market the bit was also cleared by the older mark of a stopped
+standby's server, which has the same sequence; merged marks now keep it.
 
 ## Cost
 

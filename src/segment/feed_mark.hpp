@@ -29,9 +29,11 @@ struct FeedMark {
     return next_sequence != 0 && sequence >= current.next_sequence && current.feed_time_ns > 0 &&
            feed_time_ns < current.feed_time_ns - kFeedTimeJitterNs;
   }
-  // `other` is of the same session.
+  // `other` is of the same session. In a quiet market, a mark from before a stated loss has the same sequence.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
-    return other.next_sequence < next_sequence ? *this : other;
+    FeedMark mark = other.next_sequence < next_sequence ? *this : other;
+    mark.has_stated_loss = std::max(has_stated_loss, other.has_stated_loss);
+    return mark;
   }
 
   [[nodiscard]] Update make_record() const noexcept {

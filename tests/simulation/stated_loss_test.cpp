@@ -13,6 +13,14 @@ const Update kOtherQuote = make_quote(1, 1, {50, 51, 1, 1});
 class StatedLoss : public ScriptedClusterFixture, public testing::WithParamInterface<std::uint32_t> {
  protected:
   [[nodiscard]] static std::uint32_t get_other_index() { return 1 - GetParam(); }
+  // Passes the messages of open_session() again. The feed must have had only heartbeats since.
+  void replay_session(std::uint32_t host_mask) {
+    for (std::uint64_t sequence = 1; sequence < next_sequence_; ++sequence) {
+      const std::vector updates = sequence == 1 ? make_opening(100) : std::vector{make_bid(100)};
+      const auto time_ns = static_cast<std::int64_t>(std::max<std::uint64_t>(sequence, 2) - 2) * kMillisecondNs;
+      publish_to_hosts(FeedMessage{kWallOriginNs, sequence, kWallOriginNs + time_ns, 0, updates}, host_mask);
+    }
+  }
   // The feed goes on without restating the reader's instrument.
   void expect_lasting_gap() {
     send_updates_for(2 * kMillisecondNs, kOtherQuote);
@@ -54,11 +62,34 @@ TEST_P(StatedLoss, OutlastsARestartAndRewindOfEveryHandler) {
   send_heartbeats_for(100 * kMillisecondNs);
   for (const std::uint32_t index : {kPrimary, kStandby}) hosts_[index]->crash_writer(50 * kMillisecondNs);
   run_for(100 * kMillisecondNs);
-  for (std::uint64_t sequence = 1; sequence < next_sequence_; ++sequence) {  // The messages of open_session().
-    const std::vector updates = sequence == 1 ? make_opening(100) : std::vector{make_bid(100)};
-    const auto time_ns = static_cast<std::int64_t>(std::max<std::uint64_t>(sequence, 2) - 2) * kMillisecondNs;
-    publish_to_hosts(FeedMessage{kWallOriginNs, sequence, kWallOriginNs + time_ns, 0, updates});
+  replay_session(kAllHosts);
+  expect_lasting_gap();
+}
+
+TEST_P(StatedLoss, OutlastsTheSegmentsOfEveryPublisher) {
+  open_session();
+  hosts_[GetParam()]->report_feed_loss();
+  send_heartbeats_for(100 * kMillisecondNs);
+  for (const std::uint32_t index : {kPrimary, kStandby}) {
+    hosts_[index]->crash_writer(now_ns_);
+    hosts_[index]->wipe_segment();
   }
+  run_for(kStepNs);  // Neither has installed a host's table yet.
+  replay_session(kAllHosts);
+  expect_lasting_gap();
+}
+
+TEST_P(StatedLoss, OfARestartedHandlerReachesOneThatWasDown) {
+  open_session();
+  hosts_[get_other_index()]->crash_writer(now_ns_ + 500 * kMillisecondNs);
+  send_heartbeats_for(200 * kMillisecondNs);
+  hosts_[GetParam()]->report_feed_loss();
+  send_heartbeats_for(100 * kMillisecondNs);
+  hosts_[GetParam()]->crash_writer(50 * kMillisecondNs);
+  run_for(100 * kMillisecondNs);
+  replay_session(1U << GetParam());
+  while (!hosts_[get_other_index()]->can_publish()) send_heartbeats_for(kMillisecondNs, 1U << GetParam());
+  replay_session(1U << get_other_index());
   expect_lasting_gap();
 }
 
@@ -109,12 +140,37 @@ TEST_P(StatedLoss, OfAHandlerThatCrashesAtOnceIsAFeedGap) {
 
 class UnannouncedLoss : public StatedLoss {};
 
+TEST_F(UnannouncedLoss, ReachesAStandbyThroughTheStatusOfAHost) {
+  open_session();
+  drop_datagrams(kAllHosts, 1U << kStandby, 200 * kMillisecondNs);
+  drop_datagrams(1U << kStandby, kAllHosts, 200 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_updates_for(100 * kMillisecondNs, kOtherQuote);
+  crash_host(kPrimary);
+  expect_lasting_gap();
+}
+
 TEST_F(UnannouncedLoss, OfACrashedPublisherStaysAFeedGap) {
   open_session();
   drop_datagrams(1U << kPrimary, 1U << kStandby, kNeverNs);
   hosts_[kPrimary]->report_feed_loss();
   send_updates_for(5 * kMillisecondNs, kOtherQuote);
   ASSERT_NE(reader_.gap_count, 0U);
+  crash_host(kPrimary);
+  send_updates_for(kSecondNs, kOtherQuote);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("unannounced-stated-loss", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
+}
+
+TEST_F(UnannouncedLoss, AfterAnAnnouncedOneStaysAFeedGap) {
+  open_session();
+  hosts_[kPrimary]->report_feed_loss();
+  send_openings_for(300 * kMillisecondNs, 102);
+  ASSERT_TRUE(get_publisher(kPrimary).is_active());
+  drop_datagrams(kAllHosts, 1U << kStandby, 200 * kMillisecondNs);
+  drop_datagrams(1U << kStandby, kAllHosts, 200 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  send_updates_for(100 * kMillisecondNs, kOtherQuote);
   crash_host(kPrimary);
   send_updates_for(kSecondNs, kOtherQuote);
   ASSERT_EQ(subscriber_->get_status(), Status::kLive);

@@ -31,6 +31,8 @@ class StreamMonitor {
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
+  // The report that compare_completeness uses.
+  [[nodiscard]] const StatusMessage& get_stream_status() const noexcept { return stream_; }
   // Hosts need it to enter this standby's epoch.
   [[nodiscard]] bool has_server() const noexcept {
     return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;

@@ -85,6 +85,7 @@ void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) 
 
 void PublisherCore::follow_stated_loss(bool is_new) noexcept {
   loss_exchange_.adopt_loss(writer_.get_state());
+  loss_exchange_.adopt_loss(monitor_.get_stream_status());
   const std::uint64_t stated_sequence = admission_.get_stated_sequence();
   if (stated_sequence == 0) [[likely]]
     return;

@@ -45,19 +45,27 @@ class StatedLossExchange {
     return true;
   }
 
-  // The segment's mark outlasts every publisher. It has no sequence, but the segment's last feed gap is no earlier.
-  // That bound is not announced, since a table between the two is exact.
+  // The mark in a host's segment outlasts every publisher. It has no sequence, but that segment's last feed gap is no
+  // earlier. That bound is not announced, since a table between the two is exact.
   void adopt_loss(const StreamState& segment) noexcept {
-    if (segment.feed_mark.has_stated_loss != 0 && admission_.get_stated_sequence() == 0 &&
-        is_own_session(segment.feed_generation, segment.feed_session_id)) [[unlikely]] {
-      admission_.raise_stated_sequence(segment.coverage.complete_from);
-      marked_loss_ = {segment.feed_session_id, segment.coverage.complete_from};
-    }
+    adopt_mark(segment.feed_mark, segment.feed_generation, {segment.feed_session_id, segment.coverage.complete_from});
+  }
+  // A standby with a more complete table takes over without installing the stream's.
+  void adopt_loss(const StatusMessage& status) noexcept {
+    adopt_mark(status.feed_mark, status.feed_generation,
+               {status.feed_position.session_id, status.coverage.complete_from});
   }
 
  private:
   static constexpr std::int64_t kAnnouncementIntervalNs = 5 * kMillisecondNs;
 
+  void adopt_mark(const FeedMark& mark, std::uint64_t generation, const FeedPosition& last_gap) noexcept {
+    if (mark.has_stated_loss != 0 && admission_.get_stated_sequence() == 0 &&
+        is_own_session(generation, last_gap.session_id)) [[unlikely]] {
+      admission_.raise_stated_sequence(last_gap.next_sequence);
+      marked_loss_ = last_gap;
+    }
+  }
   [[nodiscard]] bool is_own_session(std::uint64_t generation, std::uint64_t session_id) const noexcept {
     return generation == admission_.get_version().generation && session_id == admission_.get_position().session_id;
   }
