@@ -99,6 +99,7 @@ PublishResult Host::publish(const FeedSnapshot& snapshot) {
 }
 
 void Host::report_feed_loss() {
+  has_reported_loss = true;
   publisher_->get_admission().report_loss(read_time_ns());
   finish_call(PublishResult::kAccepted);
 }

@@ -94,6 +94,7 @@ class Host final : public TimeSource {
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
   bool is_feed_shared = false;
   bool is_replay = false;
+  bool has_reported_loss = false;   // Any of its handlers so far.
   bool shares_ports = false;        // Its receiver and its server do.
   bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
   // A planted bug.

@@ -278,12 +278,16 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   return outcome.recovery_ns <= kSecondNs;
 }
 
+bool has_stated_sequence(const World& world) {
+  return std::ranges::any_of(world.hosts, [](const auto& host) {
+    return host->get_publisher() != nullptr && host->get_publisher()->get_admission().get_stated_sequence() != 0;
+  });
+}
+
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
 // be late. So does any after a stated loss, since a restarted publisher may be unable to copy it.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  const bool has_stated_loss = std::ranges::any_of(world.hosts, [](const auto& host) {
-    return host->get_publisher() != nullptr && host->get_publisher()->get_admission().get_stated_sequence() != 0;
-  });
+  const bool has_stated_loss = has_stated_sequence(world);
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
                          line.base_delay_ns - world.config.path_delay_ns <= world.config.max_age_ns / 3;
   return !world.kinds.contains(kUnsequencedFeed) &&
@@ -333,6 +337,9 @@ void check_completeness(World& world, ReaderChecker& reader) {
 
 // No table from before a loss that a running handler has stated may remain.
 void check_stated_losses(const World& world) {
+  // The rule of completeness trusts the publishers' stated sequences.
+  if (has_stated_sequence(world) && std::ranges::none_of(world.hosts, &Host::has_reported_loss))
+    throw std::runtime_error("P7: a publisher has a stated sequence, but no handler has stated a loss");
   const StreamPosition& stream = world.hosts.back()->get_position();
   const auto follows_gap = [&](const FeedLine& line) {
     const auto position = line.get_handler() != nullptr ? line.get_handler()->get_stated_position() : std::nullopt;
