@@ -136,6 +136,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Deterministic simulation](simulation.md)
 - [Simulating a feed that misbehaves](simulated-feed-faults.md)
 - [What the simulation's checkers allow](simulation-exemptions.md)
+- [Review of changed fault tests](changed-tests-review.md)
 - [The last liveness violations](liveness-violations.md)
 - [The documented limits, reread](documented-limits.md)
 - [An ITCH handler as the test of the publishing calls](itch-example.md)
