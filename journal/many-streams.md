@@ -39,7 +39,21 @@ Scenario `many-streams`, 2M updates/s with bursts of 10M/s, 32 cores, three runs
 | 8, all spinning | 32 µs | 230k to 250k | 62 to 300 µs |
 | 16, 4 spinning | 64 µs | 91k to 140k | 74 to 178 µs |
 
-The last two rows come from a machine whose virtual CPUs waited for a fifth of the time.
+The last two rows come from a machine whose virtual CPUs waited for a sixth of the time. With pacing no reader was blind without a fault, and about a third of the receiver's samples were in its idle loop.
+
+**The target, a p99.9 within 1.5 times that of one stream, was missed in every run.** A second machine waited for 29%, 19% and 9% of the time in its three rounds:
+
+| Streams | p50 in each round | p99.9 in each round |
+|---|---|---|
+| 1, in a file of one stream | 34, 22, 20 µs | 18, 0.26, 1.0 ms |
+| 16, 4 spinning | 8,500, 266, 162 µs | 640, 83, 128 ms |
+| The same with `batch_interval = "40us"` | 12,000, 59, 61 µs | 420, 15, 17 ms |
+| 8, all spinning | 10,200, 133, 67 µs | 285, 84, 9.7 ms |
+| 1 busy and 15 idle | 49, 49, 44 µs | 118, 15, 16 ms |
+
+These runs use 26 or more CPUs and the one stream uses 5, so the machine's waits hit them much harder. That does not prove that the tail is the machine's: one busy stream beside 15 idle ones
+never had a p99.9 below 11 ms, which a stall in the daemon would also explain. The candidates are the page faults of arrays that are no longer populated, and the monitors' passes over all tables.
+The next measurement needs dedicated cores, and each stream's `max_duty_cycle_ns`.
 
 `BatchPacer` bounds the rate at one datagram for each `batch_interval` and stream, plus one for each 64 updates. Two alternatives were not built:
 
