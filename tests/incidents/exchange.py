@@ -11,7 +11,7 @@ import struct
 import sys
 import time
 
-from support.live_feed import FeedWriter
+from support.live_feed import END_OF_EVENT_FLAG, FeedWriter
 
 QUOTE, STATUS, DEFINITION = 1, 3, 4
 SIGNALS = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP}
@@ -20,7 +20,7 @@ SIGNALS = {signal.SIGINT, signal.SIGUSR1, signal.SIGUSR2, signal.SIGHUP}
 def encode_update(sequence: int) -> bytes:
     quote = (QUOTE, struct.pack("<qqII", 10**9, 2 * 10**9, sequence, 1))
     kind, payload = {1: (DEFINITION, b"IBM"), 2: (STATUS, b"\3")}.get(sequence, quote)
-    return struct.pack("<IBBHq24s", 0, kind, 0, 0, 0, payload)
+    return struct.pack("<IBBHq24s", 0, kind, END_OF_EVENT_FLAG, 0, 0, payload)
 
 
 def main() -> None:
