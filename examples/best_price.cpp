@@ -4,13 +4,11 @@
 
 #include <furlong/subscriber.hpp>
 
-#include <chrono>
 #include <exception>
 #include <iostream>
 #include <optional>
 #include <span>
 #include <string>
-#include <thread>
 #include <utility>
 #include <vector>
 
@@ -60,17 +58,23 @@ int main(int argc, char** argv) try {
     return 2;
   }
   std::vector<Venue> venues;
-  for (const char* stream : std::span(argv + 2, argv + argc))
-    venues.push_back({stream, furlong::Subscriber({.stream = stream, .symbols = {argv[1]}})});
+  constexpr auto kWaitStrategy = furlong::WaitStrategy::kSleep;  // Use kSpin on a dedicated core.
+  for (const char* stream : std::span(argv + 2, argv + argc)) {
+    venues.push_back(
+        {stream, furlong::Subscriber({.stream = stream, .symbols = {argv[1]}, .wait_strategy = kWaitStrategy})});
+  }
+  std::vector<furlong::Subscriber*> subscribers;
+  subscribers.reserve(venues.size());
+  for (Venue& venue : venues) subscribers.push_back(&venue.subscriber);
   std::pair<BestPrice, BestPrice> printed_prices;
   while (std::cout.flush()) {
+    furlong::wait_for_any(subscribers);
     for (Venue& venue : venues) venue.subscriber.poll_pending(GapPrinter());
     if (const auto prices = find_best_prices(venues); std::exchange(printed_prices, prices) != prices) {
       const auto& [bid, ask] = prices;
       std::cout << "bid " << furlong::format_price(bid.price) << '@' << bid.stream << " ask "
                 << furlong::format_price(ask.price) << '@' << ask.stream << '\n';
     }
-    std::this_thread::sleep_for(std::chrono::microseconds(100));  // Omit this on a dedicated core.
   }
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';
