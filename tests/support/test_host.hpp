@@ -63,6 +63,9 @@ class ModelWriter {
     epoch_ = &epoch;
     sequence_ = sequence;
     std::vector<InstrumentState> table = epoch.get_table(sequence);
+    // As in a real table, a later feed gap leaves an entry's validity bits unchanged.
+    for (std::uint32_t index = 0; index < table.size(); ++index)
+      table[index] = epoch.get_state(index, table[index].sequence);
     const std::vector<FormerSymbol> former_symbols = epoch.get_former_symbols(sequence);
     const EpochModel::Event& event = epoch.get_event(sequence);
     const StreamPosition position{.epoch = epoch.get_epoch(),
