@@ -41,8 +41,9 @@ def test_best_price_drops_a_dead_venue_until_it_returns(venues, build_directory)
         path.write_text(f"time_ns,symbol,bid_price,ask_price\n0,IBM,{bid_price},{ask_price}\n")
         return venues.start_command("feed", venues.config_path, "--stream", stream, "--file", path, "--sleep")
 
-    program = venues.start_program([build_directory / "bin" / "best_price", "IBM", "nyse", "arca"],
-                                   {"FURLONG_DIRECTORY": str(venues.directory / "gamma")})
+    # The example has no signal handler, and a shell ignores SIGINT for its background jobs.
+    command = ["env", "--default-signal=INT", build_directory / "bin" / "best_price", "IBM", "nyse", "arca"]
+    program = venues.start_program(command, {"FURLONG_DIRECTORY": str(venues.directory / "gamma")})
     wait_for_output(venues.start_command("up", venues.config_path, "--no-feed"), "the cluster is up")
     nyse_feed = start_feed("nyse", 101, 104)
     wait_for_prices("bid 101@nyse ask 104@nyse")
