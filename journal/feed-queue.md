@@ -38,4 +38,9 @@ So the active publisher was the next limit, and over half of both loops was not 
 
 `make_quote` in the benchmark's loop has two such waits, of about 30 ns together. They are left in, since a real handler has them too.
 
+With all of these, both handlers held 10M/s in five of six runs on an idle guest, and the active one 9.1M/s in the other. The standby always did, with a median lag below 1 µs.
+The active one has little to spare: its slowest 1% lagged by 0.5 to 10 ms in those five, and its host's reader was live for 53 to 96% of the time at a `max_age` of 1 ms.
+
+A standby with a UDP feed drains 17 to 21M updates/s, against a target of 40M/s. Its follower takes a plain receiver's 37 ns an update, 11 for the comparison and 7 for the queue and its lock, so the receiver's cost alone exceeds the target's 25 ns.
+
 An active publisher could queue its calls too while it is behind. That was rejected: the last messages of a burst would wait for the handler's next call.

@@ -41,4 +41,6 @@ With the live feed's repair, most runs had one epoch. A run without the toleranc
 | Deleting the backoff for stalls that recur within 200 ms | Stalls that follow the active role caused 10 takeovers in 2 s, before any history existed |
 | A history of 8 s | On the real machines, a standby whose last delays were older replaced a publisher whose feed was 144 ms late once |
 
+A restarted publisher has no history. On the real machines it replaced the active one within 7 s of its start in three of four restarts, without a gap. That is open.
+
 The backoff levels stay. A link that fails in one direction gives both publishers the same measurements as a dead peer, and only the displacement shows the difference.

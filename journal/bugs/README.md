@@ -119,7 +119,8 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A past reset made a new publisher refuse its first messages](old-reset-refuses-opening.md)
 - [A wrong wall clock made an earlier reset look new (partly open)](old-reset-under-wrong-clock.md)
 - [Needless takeovers in a quiet market over unicast](quiet-unicast-takeovers.md)
-- [Simulation seeds that miss a rule of liveness](liveness-seeds.md)
+- [Three simulation seeds missed a rule of liveness](liveness-seeds.md)
+- [41 of 100,200 simulation seeds have a violation](open-sweep-seeds.md)
 - [Simulation seeds that fail](open-simulation-seeds.md)
 - [Two misnumbered heartbeats became a jump in an empty session](outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](overrun-snapshot.md)

@@ -18,5 +18,17 @@ The standby compared the two tables, and counted them as equal unless it could s
 So two tables with the same valid fields are not equal: they differ in what a later listing gives. A fix must either let a definition after a whole snapshot start valid,
 or let the stream take the better coverage in a continuation, when the tables have the same values.
 
+## What the continuation needs
+
+It was designed, and not built. A table's feed gap mark decides whether a later definition starts with a valid status and volume, and every host and reader has its own copy of that mark.
+
+| Design | Obstacle |
+|---|---|
+| The epoch record clears the mark | A host that is ahead of the takeover enters the epoch at its own sequence, after it may have applied a definition under the old mark. Its table then differs, and no compared update shows that |
+| A sequenced record clears it | Every host that is ahead has another update at that sequence, and takes the snapshot that this was to avoid. Only a handover has no such host |
+| The mark stays, the epoch takes the better coverage, and its publisher flags each later definition as a new listing | It is safe, since a host that is ahead sees the flag differ. It changes `EpochStart`, the epoch record, `apply_fields`, the comparison of two feeds and the recorder |
+
+The third is the one to build.
+
 **Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`. `test_promises_hold` of `tests/audit/test_mistakes.py` reports an expected failure if its
 only violations are `epoch_change` gaps after the end of a fault, when the handler restarts. Remove that mark with the fix.

@@ -318,6 +318,8 @@ TEST_F(LinkedFeedTest, SnapshotOfOnlyTheStandbyReplacesAStreamWithAFeedGap) {
   EXPECT_EQ(standby.load_snapshot({session_start_ns_, next_sequence_, make_opening(200)}), kAccepted);
   EXPECT_TRUE(poll_until(
       [&] { return get_fresh_bid() == 200 && std::ranges::count_if(publishers_, &Publisher::is_active) == 1; }));
+  // An update that its host gets within the snapshot cannot be compared.
+  EXPECT_TRUE(poll_until([&] { return publishers_[0].get_epoch() == publishers_[1].get_epoch(); }));
   publish_message({make_bid(201)});  // It shows the other publisher that the ids are equal.
   EXPECT_TRUE(poll_until([&] { return get_fresh_bid() == 201 && has_ready_standby(); }));
   EXPECT_EQ(subscriber_->get_fresh_volume(kInstrument), std::nullopt);
