@@ -195,6 +195,84 @@ a p50 of 12 to 13.5 ms, a p99 of 99 to 121 ms, and 249 to 945 ms on the last hos
 - **What is left are one to three hosts that lose over half of their CPU time.** There, 21 readers took 0.67 cores and kept the receiver's threads queued for 1.07. The systemd units now give the daemons precedence,
   and `run-machine` does what the other scenarios always did. That is a change of the harness too.
 
+### After: repairs from peers, the feed's repair and woken readers
+
+The question: does the whole design load now run on 60 machines without a gap, through faults inside bursts, up to which burst rate, and with an MTU of 1500? These are the design's own size and faults, which one machine's cores cannot carry.
+
+Six runs of 60 s with new seeds, each followed by raw sockets for 20 or 25 s. Runs 1 to 3 are at ec9e330; the feed and the publishers had the three least disturbed of five machines with 8 vCPUs, and so had the probe's source.
+Runs 4 to 6 are at cc6cb6b, with larger socket buffers and reorder windows, on another cluster and without that choice. **The typical update took 11 ms in three runs, against 6 to 15 ms by raw sockets and 3 to 5 ms by round trips. No run was free of gaps, and one collapsed.**
+No answer was wrong, and the listed violations are all `unjustified_blind`. The feed path's longest round trip was 100 to 500 ms, so these runs say nothing about P6.
+
+| Measure | Run 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Median reader: p50, ms | 11.4 | 15.9 | 10.8 | 11.4 | 22.5 | 941 |
+| Raw sockets: p50 | 14.7 | 18.6 | 5.9 | 12.0 | 34.7 | 42.8 |
+| Median reader: p99 | 77 | 284 | 70 | 69 | 1,025 | 2,359 |
+| Raw sockets: p99 | 118 | 118 | 73 | 128 | 164 | 159 |
+| In the earlier publisher's ring: p99 | 34 | 205 | 40 | 24 | 902 | 2,283 |
+| 90th percentile host's ring: p99 | 257 | 704 | 187 | 390 | 1,189 | 2,513 |
+| Raw sockets: the same | 171 | 182 | 154 | 209 | 293 | 265 |
+| Last host's ring: p99 | 2,006 | 2,102 | 1,631 | 2,799 | 5,729 | 5,704 |
+| Raw sockets: the same | 270 | 368 | 205 | 1,078 | 646 | 1,081 |
+| Median reader's time live | 99.6% | 97.5% | 99.7% | 99.97% | 84% | 26% |
+| Hosts with a reader's gap | 7 | 9 | 5 | 11 | 15 | 60 |
+| Hosts with a blind reader | 5 | 37 | 2 | 8 | 60 | 60 |
+| Epochs | 2 | 2 | 6 | 6 | 2 | 1 |
+| Feed updates lost | 0 | 0 | 0 | 0 | 0 | 1.6% |
+| CPU time stolen from the two publishers | 1%; 6% | 16%; 19% | 9%; 9% | 2%; 19% | 22%; 44% | 27%; 61% |
+
+The tables of run 1:
+
+| From the scheduled time until | Typical: median host | 90% | Last | Slowest 1%: median host | 90% | Last |
+|---|---|---|---|---|---|---|
+| Sent by the feed | 299 µs | 299 µs | 299 µs | 3.66 ms | 3.66 ms | 3.66 ms |
+| In the publisher's ring | 1.81 ms | 1.81 ms | 1.81 ms | 33.9 ms | 33.9 ms | 33.9 ms |
+| In another host's ring | 9.07 ms | 21.8 ms | 50.5 ms | 67.4 ms | 257 ms | 2.01 s |
+| In its median reader's callback | 11.3 ms | 28.5 ms | 45.6 ms | 76.3 ms | 267 ms | 2.05 s |
+
+| Machine, share of its CPUs | Computing | System calls | Kernel and other programs | Disk | Stolen | Idle, readers live | Idle, readers not live | MB/s out | MB/s in |
+|---|---|---|---|---|---|---|---|---|---|
+| The feed's | 1% | 2% | 7% | 0% | 10% | 80% | 0% | 57 | 0 |
+| The active publisher's | 11% | 6% | 9% | 0% | 1% | 72% | 0% | 43 | 37 |
+| The fastest 90% of the others | 15% | 7% | 15% | 0% | 15% | 47% | 1% | 51 | 49 |
+| The last 10% | 16% | 7% | 9% | 0% | 49% | 16% | 3% | 10 | 49 |
+
+| Last hosts | Slowest 1% | Time live | Busy | Stolen | Daemon threads queued | MB/s out | Updates missed | Snapshots | Probable cause |
+|---|---|---|---|---|---|---|---|---|---|
+| edge21 | 2.05 s | 87.7% | 33% | 41% | 0.36 | 24 | 7,147,157 | 2 | A slower machine |
+| edge28 | 1.25 s | 82.7% | 34% | 49% | 0.47 | 7 | 6,224,551 | 2 | A slower machine |
+| relay5 | 478 ms | 84.2% | 32% | 54% | 0.53 | 0 | 1,469,010 | 1 | A slower machine |
+| edge11 | 305 ms | 85.9% | 31% | 55% | 0.52 | 1 | 144,514 | 1 | A slower machine |
+| edge17 | 295 ms | 85.9% | 32% | 43% | 0.43 | 18 | 990,639 | 1 | A slower machine |
+| edge9, the median | 76.3 ms | 99.5% | 38% | 28% | 0.25 | 25 | 20,292 | 1 |  |
+
+- **The typical update** takes 1.8 ms to the publisher's ring, 7 ms through the rotation and 2 ms to a reader. The machines mostly wait for the tunnels, as they do with raw sockets.
+- **The last hosts are slower machines.** In runs 4 and 5, every host with a gap lost at least 30% of its CPU time. Mostly only its reader of all instruments has the gap, because it cannot keep up. Raw sockets have no readers.
+- **Runs 5 and 6 were late before the publisher's ring.** In run 6 the feed's machine lost 33% of its CPU time, the idle round trip was 11 ms, and a sixth of the feed's datagrams came as repairs.
+  The feed is one flow, which a burst nearly fills on a good day. Once that pair carries less, the publisher repairs in order and stays about 1 s behind, until the sender's 2 s of history end.
+  Readers knew that they were stale. Raw sockets do not have this hop. Not tried: several flows or parity for the feed, and giving up a hole when the hold does not shrink.
+
+Faults, at ec9e330 on the first cluster. Programs were killed or stopped 30 ms into a burst; the loss and the partition lasted over several bursts.
+
+| Fault | Result |
+|---|---|
+| In one run of 60 s: a forwarding host loses power, one is paused for 2 s, one has 5% loss, ten are partitioned for 3 s, and the standby loses power twice | No feed update lost. Recovery took 240 ms, and 459 ms at most. Of the other hosts, two had a gap in one reader each. Two violations, on one partitioned host |
+| In one run of 45 s, twice: all programs of the active publisher's machine are killed | The standby took over after 114 and 89 ms, and the last reader was live after 479 and 356 ms. No host took a snapshot, and no violation. Four readers of all instruments had gaps during the run |
+
+The power losses of the first run were meant for the active publisher, which had changed both times. A restarted publisher displaced the healthy active one within 7 s in three of four restarts, without a gap: it has no history of its own stalls.
+
+Higher bursts and a small MTU, one run of 9 s each on that cluster:
+
+| Load | Median reader: p50, ms | p99 | Time live | Hosts with a gap | Feed updates lost | Publisher's ring: p99 |
+|---|---|---|---|---|---|---|
+| Bursts of 15M/s | 22 | 199 | 93% | 4 | 0 | 153 |
+| 20M/s | 45 | 263 | 91% | 9 | 0 | 52 |
+| 40M/s asked, 30M/s sent | 192 | 574 | 57% | 29 | 0 | 185 |
+| 10M/s, datagrams of 1,472 bytes | 44 | 489 | 70% | 6 | 0 | 121 |
+| The same with raw sockets | 58 | 288 | | | | |
+
+So 10M/s is the highest burst after which the median reader stays live. Above it, the rotation's 1.5 streams exceed a host's input, and then the feed's one flow is full. Neither collapses the cluster: the median host is late by a few hundred milliseconds, and knows it.
+
 ### `unicast-design-load` on one machine
 
 Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.
