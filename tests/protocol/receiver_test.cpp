@@ -218,6 +218,12 @@ TEST_F(InstallInParts, EndsBeforeTheNextEpoch) {
   EXPECT_EQ(writer.get_entry(15), entries[15]);
 }
 
+TEST_F(InstallInParts, DoesNotReplaceTheTableOfATakeoverInBetween) {
+  writer.install({.epoch = {2, 1}, .next_sequence = 30}, {}, {}, 0);
+  receiver.follow({3, 1});
+  EXPECT_EQ(writer.get_state().next_sequence, 30U);
+}
+
 TEST_F(ReceiverTest, SnapshotComesWithTheFeedMarkOfAnEarlierStatus) {
   receive_status({.feed_mark = {.next_sequence = FeedMark::kConflictSequence}}, 0);
   synchronize();

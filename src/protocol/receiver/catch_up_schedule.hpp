@@ -16,7 +16,7 @@ class CatchUpSchedule {
   void cancel() noexcept { *this = {}; }
   [[nodiscard]] bool is_active() const noexcept { return is_active_; }
 
-  // `size` is 0 for held updates that the host has written.
+  // `size` is 0 for other time that counts, as when the host writes held updates.
   void on_progress(std::uint64_t size, std::int64_t now_ns) noexcept {
     if (!is_active_) return;
     repaired_size_ += size;

@@ -111,7 +111,9 @@ class Receiver {
   void on_chunk(const Message& message, std::int64_t now_ns) noexcept;
   // Installs the next part of a complete snapshot.
   void install_snapshot() noexcept;
+  // A standby that has taken over meanwhile has installed its own table instead.
   void finish_install() noexcept {
+    if (writer_.has_table()) installed_count_ = 0;
     while (installed_count_ != 0) install_snapshot();
   }
   void on_status(const Message& message, std::int64_t now_ns) noexcept;

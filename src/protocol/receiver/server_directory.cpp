@@ -113,6 +113,7 @@ void ServerDirectory::on_round_trip(std::uint32_t host_index, std::int64_t round
   const std::int64_t smoothed_ns = peer.round_trip_ns.value_or(sample_ns);
   peer.round_trip_ns = smoothed_ns + (sample_ns - smoothed_ns) / (sample_ns > smoothed_ns ? 8 : 2);
   last_measured_index_ = host_index;
+  idle_round_trip_ns_ = std::min(idle_round_trip_ns_.value_or(sample_ns), sample_ns);
 }
 
 void ServerDirectory::on_reply(std::uint32_t host_index, std::uint64_t cookie) noexcept {

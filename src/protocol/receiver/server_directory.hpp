@@ -55,6 +55,10 @@ class ServerDirectory {
   }
   // The lowest of the measured servers.
   [[nodiscard]] std::int64_t get_min_round_trip_ns() const noexcept;
+  // The lowest sample so far, which no queue has lengthened.
+  [[nodiscard]] std::int64_t get_idle_round_trip_ns() const noexcept {
+    return idle_round_trip_ns_.value_or(min_timeout_ns_ / 3);
+  }
   // After this long without an answer, a server may have failed.
   [[nodiscard]] std::int64_t get_timeout_ns(std::uint32_t host_index) const noexcept {
     return std::max(min_timeout_ns_, 3 * get_round_trip_ns(host_index));
@@ -86,6 +90,7 @@ class ServerDirectory {
   std::uint64_t max_ring_slots_ = 0;  // Of servers_.
   std::vector<Peer> peers_;           // By host index.
   std::optional<std::uint32_t> root_;
+  std::optional<std::int64_t> idle_round_trip_ns_;
   std::uint32_t last_measured_index_ = 0;
 };
 
