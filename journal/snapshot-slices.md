@@ -45,3 +45,9 @@ Entries are encoded once and decoded twice, for validation and for use. A byte s
 |---|---|---|
 | Encoding | 91; 91; 88 | 21; 26; 26 |
 | Decoding | 53; 54; 51 | 19; 28; 27 |
+
+## Faults and misses
+
+- A standby that took over between two parts of an install finished that install when it stepped down, and its segment went back. A simulation seed found it; the install is now dropped.
+- With 60 simulated hosts, the last one is live 631 ms after an overload of three times the burst rate, with one snapshot each. That is within 1 s, but it was 419 ms with three
+  servers that built snapshots. The cause was not traced.

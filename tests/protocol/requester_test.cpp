@@ -1,6 +1,7 @@
-#include "protocol/receiver/multicast_requester.hpp"
-
 #include <gtest/gtest.h>
+
+#include "protocol/receiver/multicast_requester.hpp"
+#include "protocol/receiver/peer_requester.hpp"
 
 namespace furlong {
 namespace {
@@ -35,6 +36,28 @@ TEST_F(RequesterTest, RequestsUpdatesAgainThatWereDroppedAfterTheirRepair) {
   held.remove({20, 30});
   poll_at(2 * kMillisecondNs);
   EXPECT_EQ(requested_ranges, (std::vector<Range>{{10, 30}, {20, 30}}));
+}
+
+TEST_F(RequesterTest, EndsTheSearchForARefusedUpdateAmongPeersThatAllWaitForIt) {
+  config.transport = TransportKind::kUnicast;
+  config.hosts.push_back({.address = 3, .is_publisher = true, .is_recovery = true});
+  config.hosts.push_back({.address = 4});
+  servers.set_root(0, 0);
+  PeerRequester peer_requester(context, servers, queue_delay);
+  const RangeSet held(16);
+  std::int64_t now_ns = 0;
+  for (; now_ns < kSecondNs && !peer_requester.is_unavailable(10, now_ns); now_ns += kMillisecondNs) {
+    Transfer transfer{
+        {{.type = MessageType::kRepairRequest, .epoch = {1, 1}}}, held, {10, 30}, kTypicalPackedUpdateSize, 30};
+    peer_requester.poll(transfer, now_ns);
+    const WireHeader header = transfer.message.header;
+    peer_requester.on_status(
+        0, {.header = header, .unavailable_sequence = 10, .reason = StatusReason::kRepairUnavailable}, now_ns);
+    for (const std::uint32_t index : {2, 3})
+      peer_requester.on_status(index, {.header = header, .next_sequence = 10, .reason = StatusReason::kPending},
+                               now_ns);
+  }
+  EXPECT_LT(now_ns, 150 * kMillisecondNs);
 }
 
 }  // namespace

@@ -224,6 +224,8 @@ void PeerRequester::poll(Transfer& transfer, std::int64_t now_ns) noexcept {
   item_size_ = transfer.item_size;
   head_sequence_ = transfer.head_sequence;
   minimum_sequence_ = transfer.message.minimum_sequence;
+  if (std::exchange(first_item_, transfer.expected.begin) != transfer.expected.begin || !last_progress_ns_)
+    first_item_ns_ = now_ns;
   last_progress_ns_ = last_progress_ns_.value_or(now_ns);
   queue_delay_ns_ = queue_delay_.get_upstream_delay_ns(now_ns);
   base_round_trip_ns_ = servers_.get_min_round_trip_ns();

@@ -40,7 +40,7 @@ class PeerRequester final : public Requester {
   void poll(Transfer& transfer, std::int64_t now_ns) noexcept override;
 
   [[nodiscard]] bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept override {
-    return sources_.is_unavailable(get_need(sequence), now_ns);
+    return sources_.is_unavailable(get_need(sequence), sequence == first_item_ ? now_ns - first_item_ns_ : 0, now_ns);
   }
   [[nodiscard]] bool is_paced() const noexcept override { return window_.is_limited(); }
 
@@ -92,6 +92,8 @@ class PeerRequester final : public Requester {
   std::uint64_t item_size_ = 0;
   std::uint64_t head_sequence_ = 0;
   std::uint64_t minimum_sequence_ = 0;
+  std::uint64_t first_item_ = 0;
+  std::int64_t first_item_ns_ = 0;  // Since when it has been the first.
 
   std::uint64_t outstanding_size_ = 0;  // Missing bytes of requests_, at the last poll.
   std::int64_t queue_delay_ns_ = 0;     // Likewise.

@@ -20,6 +20,9 @@ constexpr double kServiceMemoryNs = 200.0 * kMillisecondNs;
 // A server stays failed for this many of its timeouts, in which a host can try all of the others.
 constexpr std::int64_t kFailureTimeoutCount = 32;
 constexpr std::int64_t kMaxFailureNs = 500 * kMillisecondNs;
+// Peers that wait for the same refused sequence answer at once, and so never fail. These end the search among them.
+constexpr std::int64_t kMaxSearchAfterRootNs = 100 * kMillisecondNs;
+constexpr std::int64_t kMaxSearchNs = 400 * kMillisecondNs;
 
 }  // namespace
 
@@ -127,10 +130,13 @@ std::optional<std::uint32_t> SourceSelector::select_upstream(const Need& need, s
   return best->host_index;
 }
 
-bool SourceSelector::is_unavailable(const Need& need, std::int64_t now_ns) const noexcept {
-  return std::ranges::any_of(sources_, [&](const Source& source) { return need.sequence < source.refused_end; }) &&
-         std::ranges::all_of(
-             sources_, [&](const Source& source) { return !source.may_have(need) || now_ns < source.failed_until_ns; });
+bool SourceSelector::is_unavailable(const Need& need, std::int64_t missing_ns, std::int64_t now_ns) const noexcept {
+  const bool are_all_failed = std::ranges::all_of(
+      sources_, [&](const Source& source) { return !source.may_have(need) || now_ns < source.failed_until_ns; });
+  return std::ranges::any_of(sources_, [&](const Source& source) {
+    return need.sequence < source.refused_end &&
+           (are_all_failed || missing_ns > (source.host_index == root_ ? kMaxSearchAfterRootNs : kMaxSearchNs));
+  });
 }
 
 void SourceSelector::add_outstanding(std::uint32_t host_index, std::uint64_t size) noexcept {

@@ -37,8 +37,9 @@ class SourceSelector {
                                                          std::int64_t now_ns) const noexcept;
   // Empty while the best such server has its share of blocks.
   [[nodiscard]] std::optional<std::uint32_t> select_upstream(const Need& need, std::int64_t now_ns) const noexcept;
-  // Whether a server has refused the sequence, and all that may have it have failed.
-  [[nodiscard]] bool is_unavailable(const Need& need, std::int64_t now_ns) const noexcept;
+  // Whether a server has refused the sequence, and all that may have it have failed or it has been missing for too
+  // long.
+  [[nodiscard]] bool is_unavailable(const Need& need, std::int64_t missing_ns, std::int64_t now_ns) const noexcept;
 
   void add_outstanding(std::uint32_t host_index, std::uint64_t size) noexcept;
   void remove_outstanding(std::uint32_t host_index, std::uint64_t size) noexcept;
