@@ -78,4 +78,4 @@ It keeps its own requester, because one request for the whole range lets a serve
 | Found by | Fault | Change |
 |---|---|---|
 | 27 of 100,000 simulation seeds | A snapshot needed every possible source to refuse or fail. Peers that wait for the same lost update answer at once and never fail, so the top level stayed stale for good | A refused hole ends the search after 100 or 400 ms |
-| `test_link_limit_delays_a_stream_above_it` | Behind a queue of 1.3 s, pauses counted as 20 ms and the queue lengthened the ramp-up. The snapshot came over 1 s later | All running time counts while the link is the limit, and the ramp-up uses the lowest round trip ever measured |
+| `test_link_limit_delays_a_stream_above_it` | Behind a queue of 1.3 s, pauses counted as 20 ms and the queue lengthened the ramp-up. The snapshot came over 1 s later | With multicast, all running time counts while the link is the limit; with unicast that cost snapshots when the root was stalled, and the ramp-up uses the lowest round trip ever measured |

@@ -523,7 +523,8 @@ void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
     if (!is_beyond_window) return catch_up_.cancel();
     missing_size = 0;
   }
-  if (repair_requester_->is_paced()) catch_up_.on_progress(0, now_ns);  // The link causes its pauses.
+  // With multicast, only an overrun link starts the pacing, and then causes the pauses too.
+  if (!shards_ && repair_requester_->is_paced()) catch_up_.on_progress(0, now_ns);
   if (!catch_up_.check_progress(missing_size, servers_.get_idle_round_trip_ns(), now_ns)) start_snapshot();
 }
 
