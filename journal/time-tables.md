@@ -335,3 +335,60 @@ Two sets of ten alternating pairs, each on its own guest, without a violation. C
 
 The tails' ranges overlap in both sets, so neither shows a gain or a loss. The stream takes 11 bytes an update instead of 25.6. In one run of 89b3eb8 the local readers had
 a remote reader's p50, probably after a takeover without a fault.
+
+### After a sender for each path
+
+Ten alternating pairs on one guest, without a violation. 698193e has [two sending threads](racing-senders.md), and so one more busy core.
+**The typical remote update takes 33 µs instead of 50, against a limit of 25. Every target is still missed, in all ten runs.** Cells are the median (range), in µs.
+
+| Measure | 27ef8a3 | 698193e | Target |
+|---|---|---|---|
+| Local: typical | 12.3 (10.7-13.3) | 12.7 (10.8-13.7) | |
+| Local: p99 | 116 (57-757) | 67 (50-127) | |
+| Local p99.9: median reader | 193 (96-902) | 131 (85-561) | |
+| Local p99.9: last reader | 198 (98-1,358) | 167 (88-716) | 50, or 60 by the empty loop |
+| Remote: typical | 50 (44-61) | 33 (30-36) | 25 |
+| Remote: p99 | 195 (140-926) | 141 (116-191) | |
+| Remote p99.9: median reader | 344 (199-2,229) | 270 (178-756) | |
+| Remote p99.9: last reader | 1,093 (640-23,496) | 373 (319-4,950) | 200 in nine runs |
+| An empty loop's p99.9: median core | 40 (31-428) | 40 (33-52) | |
+| An empty loop's p99.9: last core | 130 (46-4,723) | 108 (42-569) | |
+| Changes to stale | 22 (1-163) | 2 (0-14) | |
+
+The stages are the medians of four further runs of `bench/tail/time-stages deployed`, whose tracing adds about 1 µs. Each cell is the mean over those updates.
+
+| Stage, µs | Local: typical | Slowest 1% | Slowest 0.1% | Remote: typical | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|---|---|---|
+| From the arrival until the publisher's receive call | 6.3 | 27 | 37 | 6.2 | 19 | 17 |
+| That call | 1.9 | 8 | 12 | 1.9 | 5 | 4 |
+| The sending thread is in an earlier send | | | | 2.0 | 13 | 10 |
+| Admit, write, read the ring, encode | | | | 4.9 | 20 | 15 |
+| The send call, until delivery | | | | 11.8 | 17 | 15 |
+| In the receiver's socket | | | | 0.3 | 51 | 82 |
+| Its receive call | | | | 1.8 | 10 | 8 |
+| Decode, write, and the host's first callback | 4.7 | 33 | 33 | 4.4 | 33 | 34 |
+| This reader's callback | 0.6 | 15 | 62 | 0.6 | 16 | 110 |
+| Total | 13.4 | 84 | 143 | 33.9 | 181 | 320 |
+
+| Thread, share of the run | Calls with data | Computing | Disk | Waiting for input |
+|---|---|---|---|---|
+| Publisher | 20% | 27% | 0 | 53% |
+| Each sender | 60 to 70% | Up to 40%, with its waiting | 0 | |
+| Receiver | 17% | 27% | 0 | 56% |
+
+- **The limit of the typical remote update is 25 µs here.** The five stages in the kernel take 22, and each of two rings needs 1.3 to reach a reader. The earlier limit of 17 left out the feed's way
+  from the arrival's timestamp to the socket, on the feeder's core. Raw sockets need 10.4 to 12.5 µs for one send to four or five hosts. So the target needs a product that takes no time, or a cheaper network.
+- **The last readers are last because their own core or their receiver's stalled.** Those two stages are 60% of the slowest 0.1%, and the wait for the sender is 3%. An empty loop on the last core has a p99.9 of up to 569 µs.
+- **A local update passes three cores,** the feeder's included, and a remote one five. The local p99.9 was 2.6 to 3.0 times the empty loop's in the three runs with the lowest tails.
+
+| Other measure, three runs each | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| `paused-daemons-two-senders`, at an earlier commit: remote p99.9, µs | 10,240 | 10,798 | 10,300 | 200 |
+| The same with pauses of the sending threads alone: median reader | 936 | 300 | 212 | |
+| The same: last reader | 4,232 | 2,037 | 235 | |
+| `slow-readers`: the publisher's rate, faulted over healthy | 1.00 | 1.00 | 1.00 | 0.95 |
+| Its latency, the worse of p50 and p90 | 0.91 | 0.83 | 1.00 | 1.05 |
+| Its p99 | 1.12 | 0.93 | 0.95 | 1.05 |
+| The p50 or p90 between two healthy intervals | 1.35 | 1.11 | 1.22 | |
+
+Pauses of 10 ms of a sending thread are hidden. Those of a ring's writer are not, and need [racing writers](racing-senders.md#what-racing-ring-writers-need).
