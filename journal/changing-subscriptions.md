@@ -71,6 +71,8 @@ Two runs of each build on a busy machine, in µs:
 
 - **Ranges.** Each step is the earlier addition, for as many candidates as take an eighth of `max_age`. The table follows the prefix for the ids below the end of the last range,
   so a definition there binds as usual, and one above it is left to its range. The steps take at most half of the time, and a letter takes 30 to 45 ms in all.
+- **The delay between steps** at first also separated a step's copy from its install, if the reader was behind. A reader that was preempted in the copy then waited as long again, for even one symbol.
+  The audit reported that as `state_lost` (`SlowCopyDoesNotDelayAnAdditionBehindABacklog`).
 - **One snapshot at the end** was not built. The copies would have to follow the ring by themselves, installing 6 MB of them takes a millisecond, and so would the program's own callback.
 - **Page faults** were the surprise. The first touch of a huge page took 6 ms in this virtual machine, whose host backs it with 512 small ones. Rows are therefore reserved once as address space,
   and steps fill them in small pages. A whole snapshot still uses huge ones.

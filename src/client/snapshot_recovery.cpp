@@ -70,7 +70,11 @@ bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
   const Subscription::Progress progress =
       subscription_.advance_additions(view, reader_.get_state().ring_position, max_entry_count);
   const std::int64_t end_ns = batch_.clock();
-  if (subscription_.has_additions()) next_addition_ns_ = end_ns + std::min(end_ns - start_ns, batch_.max_age_ns);
+  step_duration_ns_ += end_ns - start_ns;
+  // The delay follows a whole step. Copies that await the reader are installed in the poll that reaches them.
+  if (subscription_.has_pending_copies()) return false;
+  const std::int64_t delay_ns = std::min(std::exchange(step_duration_ns_, 0), batch_.max_age_ns);
+  if (subscription_.has_additions()) next_addition_ns_ = end_ns + delay_ns;
   if (progress == Subscription::Progress::kFailed)
     next_addition_ns_ = std::max(next_addition_ns_, end_ns + kAdditionRetryNs);
   if (progress != Subscription::Progress::kAdded) return false;

@@ -66,6 +66,7 @@ class SnapshotRecovery {
   bool has_added_instruments_ = false;     // Since the last snapshot.
   bool has_new_segment_ = false;           // The last snapshot was of another segment.
   std::int64_t next_addition_ns_ = kNoTimeNs;
+  std::int64_t step_duration_ns_ = 0;  // Of the current addition step, summed over its polls.
 };
 
 }  // namespace furlong

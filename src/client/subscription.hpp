@@ -40,6 +40,8 @@ class Subscription {
   [[nodiscard]] bool has_additions() const noexcept {
     return !added_symbols_.empty() || !added_prefixes_.empty() || !scanned_prefixes_.empty();
   }
+  // True from a step's copy until the reader has reached its position.
+  [[nodiscard]] bool has_pending_copies() const noexcept { return has_copies_; }
   // Precedes a snapshot of the whole table, which then includes the additions.
   void follow_all_additions() noexcept;
 

@@ -34,6 +34,23 @@ TEST_F(ChangingSubscription, BacklogNeitherRepeatsATradeNorRestartsTheInstrument
   EXPECT_EQ(subscriber->get_fresh_volume(instrument), 123U);
 }
 
+TEST_F(ChangingSubscription, SlowCopyDoesNotDelayAnAdditionBehindABacklog) {
+  // The increment halves with each reading, so the copy's measured duration exceeds all later elapsed time.
+  static std::int64_t increment_ns = 0;
+  const auto advance_clock = []() noexcept { return test_time_ns += increment_ns /= 2; };
+  subscriber.emplace(SubscriberOptions{.stream = "test", .symbols = {"IBM"}, .clock = advance_clock},
+                     host.make_provider());
+  drain();
+  host.publish(make_quote(1, 0, kQuote));
+  host.publish_quotes(2, 1000);
+  const InstrumentHandle instrument = subscriber->subscribe("BAC");
+  increment_ns = kMaxAgeNs / 4;
+  subscriber->poll(log);
+  ASSERT_TRUE(subscriber->has_pending_additions());
+  drain();
+  EXPECT_EQ(subscriber->get_fresh_quote(instrument), kQuote);
+}
+
 TEST_F(ChangingSubscription, FindsASymbolThatIsDefinedInTheBacklog) {
   host.publish_quotes(0, 200);
   host.publish_batch({define_symbol(3, "NEW"), make_quote(3, 0, kQuote)});
