@@ -79,3 +79,14 @@ It keeps its own requester, because one request for the whole range lets a serve
 |---|---|---|
 | 27 of 100,000 simulation seeds | A snapshot needed every possible source to refuse or fail. Peers that wait for the same lost update answer at once and never fail, so the top level stayed stale for good | A refused hole ends the search after 100 or 400 ms |
 | `test_link_limit_delays_a_stream_above_it` | Behind a queue of 1.3 s, pauses counted as 20 ms and the queue lengthened the ramp-up. The snapshot came over 1 s later | With multicast, all running time counts while the link is the limit; with unicast that cost snapshots when the root was stalled, and the ramp-up uses the lowest round trip ever measured |
+
+## Real daemons
+
+`unicast-many-hosts` has no fault, and shows no gain. Three alternating pairs on an idle guest with 32 vCPUs, of 7d07e3eb and 7554ab9f:
+
+| Measure | Before | After |
+|---|---|---|
+| Gaps; the target is 0 | 1; 0; 0 | 0; 1; 0 |
+| Worst reader's time live, %; the target is 90 | 76; 79; 79 | 80; 78; 78 |
+
+No host took a snapshot after its first. One run of `unicast-design-load` had no violation, 4 gaps, and a slowest recovery of 82 ms.

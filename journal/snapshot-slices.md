@@ -51,3 +51,19 @@ Entries are encoded once and decoded twice, for validation and for use. A byte s
 - A standby that took over between two parts of an install finished that install when it stepped down, and its segment went back. A simulation seed found it; the install is now dropped.
 - With 60 simulated hosts, the last one is live 631 ms after an overload of three times the burst rate, with one snapshot each. That is within 1 s, but it was 419 ms with three
   servers that built snapshots. The cause was not traced.
+
+## Results
+
+At 7554ab9f on an idle guest with 32 vCPUs. The target of each recovery is 1 s. The earlier figures are single runs of 27ef8a3 on another machine, and were not alternated with these.
+
+| Scenario | Measure | Before | Runs |
+|---|---|---|---|
+| `large-table-paused-host` | Recovery, ms | Never | 427; 365 |
+| | Gaps | | 0; 0 |
+| `large-table-recovery` | Slowest recovery, ms | 2,800 | 930; 1,049; 1,216 |
+| | Failover, ms | 67 | 46; 42; 69 |
+| | Violations | | 0; 0; 2 |
+| `symbol-moves` | Recovery, ms | | 464 |
+
+The paused host needs no snapshot any more, because the larger default ring has its hole. So that scenario no longer shows a snapshot of 4M instruments.
+The new host of `large-table-recovery` takes one snapshot, and misses the target in two of three runs. Its time was not divided into phases.
