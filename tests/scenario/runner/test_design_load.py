@@ -37,6 +37,7 @@ def run_script(sandbox, source_directory, build_directory):
         ("full-scale", "failover_max_ns", 500_000_000),
         ("many-streams", "stream_p999_ratio", 1.5),
         ("feed-loss", "gap_count", 0),
+        ("large-table-recovery", "recovery_max_ns", 1_000_000_000),
         ("nak-storm", "recovery_p50_ns", 10_000_000),
         ("slow-readers", "publisher_latency_ratio", 1.05),
     ],
