@@ -49,6 +49,9 @@ class BatchReader {
   // Consumes the next record, which the caller has applied.
   void skip_record(const Record& record, detail::PollBatch& batch) noexcept;
 
+  // Makes the next read() examine a held event again, whose instruments may no longer be subscribed.
+  void release_held_event() noexcept { held_end_position_ = 0; }
+
   // Makes the next read() start with the id index, if it can, instead of single slots.
   void expect_backlog() noexcept;
 

@@ -463,6 +463,7 @@ void SubscriberCore::apply_subscription() noexcept {
   if (is_batch_open && batch_.is_polling) return;
   if (!is_batch_open) clear_batch();
   batch_.apply_delivered_updates();
+  if (subscription_.has_removals()) reader_.release_held_event();
   subscription_.apply_removals(changes_.get_queue());
   remove_undelivered_updates();
 }

@@ -176,6 +176,21 @@ TEST_F(FeedEvent, InstrumentThatIsAddedInsideItsEventIsNotFresh) {
   EXPECT_EQ(get_fresh_bid("IBM"), 1);
 }
 
+TEST_F(FeedEvent, HeldEventOfARemovedInstrumentDoesNotDelayAnAddition) {
+  subscribe({.symbols = {"IBM"}});
+  host.publish(make_part(kIbm, 1));
+  host.get_writer().set_clock_bound({0, -kNoTimeNs, 0});
+  host.get_writer().commit();
+  subscriber->subscribe("XOM");
+  end_log.subscriber = &*subscriber;
+  subscriber->poll(end_log);
+  ASSERT_TRUE(subscriber->has_pending_additions());
+  subscriber->unsubscribe("IBM");
+  for (int count = 0; count < 4; ++count) subscriber->poll(end_log);
+  EXPECT_FALSE(subscriber->has_pending_additions());
+  EXPECT_THAT(end_log.lines, ElementsAre("snapshot 1:4 XOM"));
+}
+
 TEST_F(FeedEvent, UpdatesBeforeTheFirstSnapshotHaveTheirEventEnds) {
   host.publish_batch(
       {make_part(kIbm, 1), make_part(kBac, 2), make_part(kIbm, 3), make_last(kBac, 4), make_part(kIbm, 5)});
