@@ -377,6 +377,14 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 }
 
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
+  // An earlier session can replace one that has had no message, which then returns with its first.
+  if (is_empty(position_) && stated_sequence_ != 0) displaced_session_id_ = position_.session_id;
+  if (position.session_id == 0) {
+    displaced_session_id_ = 0;
+  } else if (position.session_id == displaced_session_id_) {
+    displaced_session_id_ = 0;
+    has_pending_loss_ = true;
+  }
   position_ = position;
   held_jump_.clear();
   has_snapshot_start_ = has_conflict_ = false;

@@ -116,6 +116,8 @@ class FeedAdmission {
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   std::uint64_t stated_sequence_ = 0;
+  // A session that had a stated loss, and was replaced before its first message.
+  std::uint64_t displaced_session_id_ = 0;
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
