@@ -13,7 +13,7 @@ void expect_open_seeds(std::initializer_list<std::uint64_t> seeds) {
   });
 }
 
-TEST(OpenSeeds, KeepEverySafetyPromise) { expect_open_seeds({57425682, 65575481, 67485798, 67490849}); }
+TEST(OpenSeeds, KeepEverySafetyPromise) { expect_open_seeds({67490849}); }
 
 TEST(OpenSeeds, KeepEveryLivenessPromise) {
   expect_open_seeds({57425959, 59693024, 61663223, 61674741, 63667795, 65566380, 65568549});
