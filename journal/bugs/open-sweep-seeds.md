@@ -24,4 +24,7 @@
 In the last one, `confirm_jump` follows rule 2 of [the feed](../../docs/feeds.md): heartbeats at one position for 500 ms start a stream without a state. A source with one true heartbeat in 500 ms
 looks the same, and the checker has no allowance for that. A minimum count of heartbeats would make it rarer, and delay the start of such a source.
 
+The largest group was a search for a refused update that never ended, which is fixed (`RequesterTest.EndsTheSearchForARefusedUpdate*`). After these fixes, 51,840 new seeds at aaf3017 had one violation:
+75451234, a gap although a standby was ready.
+
 **Test.** Expected to fail: `OpenSeeds.*`.

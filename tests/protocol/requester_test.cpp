@@ -42,6 +42,8 @@ TEST_F(RequesterTest, EndsTheSearchForARefusedUpdateAmongPeersThatAllWaitForIt) 
   config.transport = TransportKind::kUnicast;
   config.hosts.push_back({.address = 3, .is_publisher = true, .is_recovery = true});
   config.hosts.push_back({.address = 4});
+  ++config.host_list_version;
+  servers.update_hosts(context);
   servers.set_root(0, 0);
   PeerRequester peer_requester(context, servers, queue_delay);
   const RangeSet held(16);
