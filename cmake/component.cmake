@@ -40,13 +40,14 @@ endfunction()
 # Declares the GoogleTest program <name>_test from the current directory's *_test.cpp files.
 # Further arguments are its dependencies, then optionally PROPERTIES and CTest properties for each test.
 # CTest reserves four cores for a test, which may have threads and deadlines. DETERMINISTIC says that it has neither,
-# and gives every test of the directory the label "deterministic": those run beside builds.
+# and gives every test of the directory the label "deterministic": those run beside builds. DETERMINISTIC_TESTS says
+# so for the tests that match one of the following GoogleTest patterns.
 # Does nothing unless FURLONG_BUILD_TESTS is set.
 function(furlong_add_test name)
   if(NOT FURLONG_BUILD_TESTS)
     return()
   endif()
-  cmake_parse_arguments(test DETERMINISTIC "" PROPERTIES ${ARGN})
+  cmake_parse_arguments(test DETERMINISTIC "" "DETERMINISTIC_TESTS;PROPERTIES" ${ARGN})
   if(test_DETERMINISTIC)
     set_property(DIRECTORY APPEND PROPERTY LABELS deterministic)
   else()
@@ -56,6 +57,11 @@ function(furlong_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
-  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       NO_PRETTY_VALUES PROPERTIES ${test_PROPERTIES})
+  set(options TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+  if(test_DETERMINISTIC_TESTS)
+    list(JOIN test_DETERMINISTIC_TESTS : filter)
+    gtest_discover_tests(${name}_test ${options} TEST_FILTER ${filter} PROPERTIES LABELS deterministic)
+    list(APPEND options TEST_FILTER -${filter})
+  endif()
+  gtest_discover_tests(${name}_test ${options} PROPERTIES ${test_PROPERTIES})
 endfunction()

@@ -26,6 +26,11 @@ if(TARGET furlong::publisher)
   add_subdirectory(itch)
 endif()
 
+if(TARGET furlong::recording)
+  add_executable(vwap vwap.c)
+  target_link_libraries(vwap PRIVATE furlong::recording furlong::c)
+endif()
+
 if(TARGET furlong::backtest)
   add_executable(backtest backtest.cpp)
   target_link_libraries(backtest PRIVATE furlong::backtest)

@@ -6,10 +6,13 @@ writing. [docs/](../README.md#documentation) describes the present.
 ## Measurements and comparisons
 
 - [Time tables: 60 machines, and the deployed form](time-tables.md)
+- [Where the system breaks](limits.md)
 - [Corrections of the scenario harness](harness-corrections.md)
+- [The figures of 0.4.0, against 27ef8a3 and the baseline](figures-0.4.0.md)
 - [The figures of 0.3.0, and measuring the deployed form](figures-0.3.0.md)
 - [The figures published with 0.2.0](published-figures-0.2.0.md)
 - [The figures of 0.2.0](figures-0.2.0.md)
+- [What the fixes since 0.3.0 cost](cost-of-fixes.md)
 - [The baseline](baseline.md)
 - [Rooflines on one host](rooflines.md)
 - [The highest rate on one host](highest-rate.md)
@@ -18,6 +21,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Where the latency tail comes from](tail-latency.md)
 - [The highest multicast rate](network-throughput.md)
 - [1,200 readers on one machine](full-scale.md)
+- [A writer that its own readers starve](writer-priority.md)
 - [Separate machines](separate-machines.md)
 - [How Aeron is tuned for the comparison](aeron-comparison.md)
 - [What we take from other systems, and what we reject](prior-art.md)
@@ -36,17 +40,21 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [A filtered subscriber's snapshot](filtered-snapshots.md)
 - [Replay or snapshot, as lag grows](replay-or-snapshot.md)
 - [Whole feed events](feed-events.md)
-- [Stated losses reach every publisher](stated-losses.md)
+- [Stated losses: an exchange between publishers, and its removal](stated-losses.md)
 - [The rate of the default refresh cycle](refresh-rate.md)
 - [Spans of updates, and a subscriber without a table](update-spans.md)
 - [What a reader costs](reader-cost.md)
+- [Each stage beside its limit, without AVX-512](stage-costs.md)
 - [Waking sleeping readers](waking-readers.md)
 - [Conflation in the subscriber](conflation.md)
 - [A price that expires in a callback, and one invalid instrument](expiry-and-invalid-instruments.md)
 - [Adding a symbol to a running subscriber](changing-subscriptions.md)
 - [Last values of user-defined kinds](user-defined-kinds.md)
+- [Books by price level: why updates name a price, and what they cost](depth.md)
 - [The cost of a Python callback](python-callbacks.md)
 - [Python batches: where one ends](python-batches.md)
+- [A restart at noon: a recording before the ring](restart-at-noon.md)
+- [Which stage was late](stage-ages.md)
 
 ## The network
 
@@ -56,16 +64,20 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Sending from the publishing thread against a sender thread](sender-thread.md)
 - [Where the 7 µs of one send goes](send-cost.md)
 - [A sender for each path](racing-senders.md)
+- [Racing ring writers](racing-writers.md)
 - [UDP sockets: what the kernel does, and what `UdpSocket` does about it](udp-sockets.md)
 - [One destination never delays another](destination-isolation.md)
 - [Running without UDP offloads](socket-accelerators.md)
 - [Sending and arbitrating live feed format 2](live-feed-sender.md)
 - [One loop for each role, over a two-way transport](host-loop.md)
 - [Many streams in one daemon](many-streams.md)
-- [Partitions: a design, not built yet](partitions.md)
+- [Partitions: names, rule, demand, one sender, and options-scale](partitions.md)
+- [One subscriber for several partitions](spanning-subscriber.md)
 - [A relay joins what it receives before it forwards it](relay-batching.md)
 - [Leaving a slow relay](relay-selection.md)
 - [A rotation of forwarding hosts](relay-rotation.md)
+- [Hosts that stall for half of the time](half-stalled-hosts.md)
+- [A window on the rotation](send-window.md)
 - [A redundant path only ever helps](redundant-paths.md)
 - [Mirroring](mirroring.md)
 - [Finding differing copies under a mirror](stream-digest.md)
@@ -79,6 +91,8 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Repairing a shared loss once](repair-coalescing.md)
 - [Recovery over a link with little spare rate](recovery-pacing.md)
 - [Repairs from many peers](peer-repairs.md)
+- [Hosts that come and go](membership.md)
+- [A second site](sites.md)
 - [Snapshots without a build](snapshot-slices.md)
 - [Partial snapshots: numbering continues across epochs](partial-snapshots.md)
 - [A new host in 50 ms](new-host.md)
@@ -87,6 +101,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 
 - [A failover that continues the stream](continuation.md)
 - [Failover on a busy machine](busy-failover.md)
+- [Crashes and handovers at the peak rate](crashes-at-the-peak.md)
 - [Which publisher may be active](publisher-election.md)
 - [What a standby starts its epoch from](standby-state.md)
 - [A standby's roles, election and threads](standby-roles.md)
@@ -122,6 +137,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 ## Building and operating
 
 - [Which libraries are installed, and how long a first build takes](libraries-and-build.md)
+- [What programs and files of 0.3.0 do with 0.4.0](upgrade-from-0.3.md)
 - [The time of the CI, and a check for each commit](ci-time.md)
 - [What is shared between the checkers, and the parts of the subscriber](code-structure.md)
 - [Operating a cluster](operating-a-cluster.md)
@@ -137,6 +153,10 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [Simulating a feed that misbehaves](simulated-feed-faults.md)
 - [What the simulation's checkers allow](simulation-exemptions.md)
 - [Review of changed fault tests](changed-tests-review.md)
+- [Checking rules by their premises](false-premises.md)
+- [Checks that became lighter or looser](loosened-checks.md)
+- [Tests that failed intermittently](intermittent-tests.md)
+- [Where the documents of 0.3.0 contradicted each other](contradictions.md)
 - [The last liveness violations](liveness-violations.md)
 - [The documented limits, reread](documented-limits.md)
 - [An ITCH handler as the test of the publishing calls](itch-example.md)

@@ -218,3 +218,23 @@ All three targets are missed. The tail was not traced; 8612665 had 192, 65 and 8
 - **Readers that keep up slow the writer** on the Zen 3 guest: from 57 to about 34M/s, and the ring alone from 128 to about 70. Readers that have fallen behind cost it far less. A backoff does not help. Four readers on Zen 5 cost nothing.
   The probable cause is that a reader at the ring's end prefetches unwritten slots, in software and in hardware, which each store must then invalidate. That was not verified. The remedy to try is a reader that stays a few hundred slots behind during a long burst.
   A paced run of 40M/s was not held there either: the publisher reached 24 to 33M/s.
+
+## At e01e0e7, and the charts
+
+This table is of commit e01e0e7, on a development machine with a floor of 22 to 30 µs.
+
+| Case | Measure | Furlong | Aeron |
+|---|---|---|---|
+| 20 local readers, 2,000/s | p50 | 0.74 µs | 0.79 µs |
+| | p99.9 | 37 µs | 29 µs |
+| 256 updates at one instant | p50 | 8.4 µs | 6.8 µs |
+| | p99.9 | 58 µs | 44 µs |
+| 16 readers on another host, 2M/s | p50 | 12.4 µs | 14.4 µs |
+| | p99.9 | 99 µs | 84 µs |
+
+At 2,000/s the two ranges of the p50 overlap.
+
+The charts are from [an earlier comparison](#at-53020d0), in which Aeron held 97M/s.
+
+![Latency percentiles with 20 local readers](images/same-host.svg)
+![Latency percentiles with 16 readers on another host](images/remote-host.svg)

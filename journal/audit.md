@@ -20,6 +20,137 @@ senders, corrupt and lossy feed lines, failover and P7 for the failed publisher'
 exceptions inside callbacks, gap causes, the condition for a lower epoch, stalls of bystanders, and the isolation of readers (mappings,
 threads, sockets, file modes).
 
+## The audit of 0.4.0
+
+The redesign added partitions, books, sites, racing writers, the feed's repair and replays. The audit has a feature for each, and any of them combine.
+Someone who wrote none of that code extended it from the user documents and the public headers.
+
+| Question | Options | Choice |
+|---|---|---|
+| How are partitions checked? | A checker that knows partitions would duplicate every rule. | Each partition is a market with its own feeder, which seals its datagrams by the documented names. A spanning reader writes one record for each, and the same checker reads them. |
+| What may another partition notice? | With one episode for the stream, a fault of one partition would excuse all. | Each episode has a partition. If it hits only that one's processes or feed, the others are held to the rules of no fault. |
+| What is the true book? | Replaying levels needs the whole history, and the product's own rule would share its errors. | Levels are numbered, with hashed prices, and each event replaces the oldest. A book at any sequence, also inside an event, is a pure function. |
+| When does an addition count? | | The reader marks each symbol as unsubscribed until a snapshot lists it, and the checker's digest follows those marks. One addition is pending at a time. |
+| What was a replayed sequence? | A replay states no feed position. | The other readers' records map each epoch's sequences to the feed. |
+| Who causes faults on separate machines? | A coordinator needs a channel for commands. | Each machine draws its own faults from the seed and the wall clock, and logs them. The checker merges those that overlap. |
+
+### What the documents promise
+
+P1 to P8 keep their rules, for each partition and site. These are new.
+
+| Promise | Feature and faults | Rule |
+|---|---|---|
+| P9: no part of an event is fresh | `depth`: a query after each snapshot and each unfinished event | `partial_event_fresh` |
+| A book is exact in queries, snapshots and updates, and invalid from a feed gap to its reset | `depth` | `fresh_value`, `snapshot_content`, `update_content`, `valid_without_update`, `changed_instruments` |
+| A fault of one partition leaves the others fresh | `partitions`: faults of one publisher or feed | `false_failover`, `state_lost`, `update_lost`, `unfaulted_reader_blind` |
+| A subscriber is live only if each partition is, and says so | `partitions` | `combined_status`, `combined_status_callback`, `status_callback` |
+| A symbol's partition, the stream ids and `instrument_id` follow the documented formulas | `partitions`, `hashed` | `wrong_partition`, the deadlines |
+| An addition starts with a snapshot and no gap; a removed instrument has no state; others lose nothing | `subscriptions`: ten changes a second; partitions come and go for 0.9 s and 7 s | `update_count`, `position`, `fresh_but_invalid`, `state_after_removal`, `addition_deadline` |
+| A remote site's ages are upper bounds with a true `min_link_delay` | `sites`: the link has exactly the declared 4 ms | `fresh_age`, `delivery_age` |
+| One gateway's failure costs no gap, and a cut link does not affect the home site | `kill_receiver`, `cut_gateway_link`, `cut_link`, `kill_gateways` | `gateway_gap`, `unfaulted_reader_blind` |
+| Racing threads write one true ring | `racing`: `pause_threads` | All rules of P1 and P2 |
+| A replay has each update once or a gap, and nothing fresh | `noon`: restarts from one of four saved positions; `kill_recorder` | `replay_repeat`, `replay_omission`, `replay_content`, `replay_fresh`, `replay_gap` |
+| A repair hides a loss on both lines | `repair`: `lose_both_feed_lines` | `state_lost` |
+| Spans have the same updates and deadlines | `spans` | `update_content`, `delivery_age` |
+
+Not covered: events with several instruments or over 1,024 updates; an insertion into a full side; `FeedSender` and packed feed frames; a change of the partitions;
+`start_after_partitions`; `updates_only`; hosts that join from a subnet; three sites; C and Python readers with the new features; racing threads beside partitions.
+
+### Can each check fail?
+
+`test_feature_rules.py` plants a mistake for each new rule in synthetic records, without a daemon. Six mistakes were also planted in the product, each for one run of 10 to 20 s.
+
+| Mistake in the product | Found by |
+|---|---|
+| A network snapshot flips one bit in every 500th book | `snapshot_content`, `state_content` |
+| A snapshot does not open the event that it falls into | **Nothing at first**, because the query was for a random instrument. It is now for the last changed one: `partial_event_fresh` |
+| `min_link_delay` counts twice | `delivery_age`, `fresh_age`: 35.6 ms against 32 |
+| A replay skips one update where it changes from the recording to the ring | `replay_omission` |
+| The combined status ignores one partition | `combined_status`, `combined_status_callback` |
+| `changed_instruments` omits an instrument whose book alone changed | `changed_instruments` |
+
+### Runs before the last fixes
+
+Times are the worst of any reader, in ms. These runs had 12 idle CPUs and about 70 s each, or nine machines of 4 vCPUs, in two sites 10 ms apart, for 6 minutes.
+"All" is `partitions`, `depth`, `sites`, `subscriptions` and `noon`. A rate is for each partition, and its bursts are three to five times as high.
+
+| Seed | Features | Transport | Updates/s | Episodes | Deliveries | Failover | Recovery | Findings |
+|---|---|---|---|---|---|---|---|---|
+| 4003 | All | Multicast | 125,000 | 25 | 314M | 127 | 680 | None |
+| 4010 | Mirror, depth, subscriptions, noon; a racing receiver | Multicast | 250,000 | 35 | 174M | 143 | 302 | None |
+| 4011 | Sites, depth | Unicast | 250,000 | 37 | 218M | 166 | 1,122 | A rebuild replaced a library under a starting reader |
+| 4025 | Depth, subscriptions | Multicast | 1.4M | 31 | 811M | 249 | 671 | An error of the audit |
+| 4026 | Linked, hashed partitions, depth, subscriptions, noon | Unicast | 150,000 | 29 | 280M | 180 | 487 | Two errors of the audit |
+| 4033 | Mirror, depth; a racing receiver | Multicast | 2M | 29 | 1,027M | 180 | 636 | None |
+| 4034 | Sites | Multicast | 1.4M | 30 | 1,160M | 302 | 666 | W |
+| 4036 | Mirror, depth, repair, spans; a racing publisher and receiver | Multicast | 250,000 | 31 | 153M | 151 | 113 | None |
+| 4042 | All, repair, spans, default timeout | Unicast | 150,000 | 31 | 381M | 146 | 635 | W |
+| 4043 | Sites; only `kill_receiver` | Unicast | 250,000 | 27 | 161M | | 144 | W |
+| 4101 | All, on separate machines | Unicast | 80,000 | 49 | 890M | 588 | 3,181 | X |
+| 4102 | The same | Unicast | 30,000 | 40 | 336M | 219 | 1,204 | Y |
+
+Thirteen more runs of 100 to 280 s shared 20 CPUs with a load average of about 100. They had 713 episodes, 1.5G deliveries, 2.9M fresh books and 973M replayed updates.
+The four of the profile `mistakes` (seeds 4021, 4022, 4027 and 4032: linked with rewinds; unicast sites with drift; restarts in a conflict; a mirror) had only finding U.
+The other nine (4001, 4002, 4005, 4007, 4023, 4024, 4031, 4037 and 4041) starved their readers. So they missed most deadlines, by up to 15 s, and had takeovers and gaps without a fault.
+They count only for the rules that involve no deadline, and found S and T. In seed 4007, such a takeover just before `use_wall_clock` made a refused call reach readers, as an empty feed gap.
+
+**No run had a wrong value, a wrong age or a silent loss.**
+
+| | Finding | Outcome |
+|---|---|---|
+| S | A recorder that was killed inside a part's opening keyframe lost updates that the ring still had. The replay reported the gap | [Fixed](bugs/crash-in-opening-keyframe.md) |
+| T | A starved reader whose poll takes a snapshot reports `kStale` although `get_status` says blind, and `kBlind` one poll later | Open, as the known issue of `full-scale` says. Nothing is fresh meanwhile |
+| U | A linked publisher that restarted in a conflict logged nothing for 3.3 s, so its host named no cause | Not traced. Eleven more such restarts were clean |
+| W | A remote gateway took a snapshot after a short restart of its receiver | [Open](bugs/gateway-restart-snapshot.md). The first guess, finding 4, was wrong: it also happens far within the reorder window |
+| X | The audit's unpacked feed, four copies at 115 MB/s, saturated the machines' network. Both publishers had late and lost feed, and there were 110 epochs | That run counts only for the rules without a deadline |
+| Y | A wiped host with three partitions needed 1.2 s, including its daemons' start. One partition had a takeover without a fault, and no gap | Not traced |
+
+Errors of the audit, which the runs showed:
+
+| Error | Correction |
+|---|---|
+| A conflated change after a continued epoch was judged 69 µs too old. It has the state's deadline, and the checker learned the epoch's first sequence one step too late | **Looser**, only for that change: it is judged as the sample in the same record is |
+| The snapshot of an addition can be the first event of a continued epoch | It counts as a continuation, and `position` now also checks its feed position |
+| `get_last_book` is empty while a snapshot is pending, as documented | Such a state record has no books. It must not be live |
+| After a feed gap, a replay lacks the updates of symbols that are not yet defined | `replay_omission` allows that for one refresh cycle |
+| `lower_mtu` was too low for books, which the daemon rightly refused | It adds the book's size |
+| `omit_stale_callback` assumed that the first reported status is `kLive` | It looks for that status |
+
+### The final audit of 0.4.0
+
+Every run is of 6d23d817, or on separate machines of 293152d1, which has the same product. Seeds 4051 and 4057 ran twice, and both results are here.
+"Reserved" is 12 CPUs for 55 to 72 s, and "shared" is 20 CPUs at a load average of 100 to 160 for 170 s. The limits of `mistakes` are 2 s and 3 s.
+
+| Seed | Features | Transport | Updates/s | CPUs | Episodes | Deliveries | Failover | Recovery | Findings |
+|---|---|---|---|---|---|---|---|---|---|
+| 4055 | Depth | Multicast | 2M | Reserved | 29 | 995M | 139 | 437 | None |
+| 4058 | Subscriptions | Unicast | 1.4M | Reserved | 28 | 909M | 109 | 489 | None |
+| 4056 | Mirror, racing, depth, repair, noon | Multicast | 250,000 | Reserved | 33 | 148M | 104 | 353 | None |
+| 4051 | All, mirror | Multicast | 125,000 | Reserved | 28 | 319M | 125 | 512 | None |
+| 4057 | All, linked | Unicast | 150,000 | Reserved | 28 | 297M | 521 | 3,218 | T, AA |
+| 4057 | The same, while the rest of the machine was less busy | Unicast | 150,000 | Reserved | 24 | 313M | 71 | 385 | None |
+| 4103 | All, on separate machines | Unicast | 30,000 | 9 × 4 | 45 | 336M | 201 | 1,271 | W, Y |
+| 4053 | `mistakes`: linked, rewind, default timeout | Multicast | 1,000 | Shared | 30 | 1M | 625 | 1,008 | None |
+| 4054 | `mistakes`: sites | Unicast | 1,000 | Shared | 30 | 1M | 773 | 1,588 | None |
+| 4051 | All, mirror | Multicast | 125,000 | Shared | 42 | 146M | 3,489 | Over 60,000 | T, Z, missed deadlines |
+| 4052 | All, hashed, repair, spans, drift, default timeout | Unicast | 125,000 | Shared | 39 | 150M | 3,910 | 6,184 or more | T, missed deadlines |
+
+| Promise | Result |
+|---|---|
+| P1, P2, P6, P9 | Held in every run, also the starved ones: over 3.3G deliveries, 1.1M fresh books and 600M replayed updates |
+| P3 | Its rules of liveness held, except in AA and under starvation. The 5% was not measured: it needs the profile `full` |
+| P4 | Exact in every run. The second held except in Y, Z, AA and under starvation |
+| P5 | Held except in AA and under starvation |
+| P7, P8 | Held except in W and under starvation |
+
+- **Y again.** On separate machines, a wiped host with three partitions needed 1.04 and 1.27 s, including its daemons' start. There were three takeovers without a fault, and without a gap.
+- **Z. Under starvation, the whole remote site was blind for 70 to 85 s,** across restarts of all gateways. They missed nearly every update, and got no answer from a server in time. One entered an epoch 52 s after its start.
+  The emulated link is a process with a queue of 64 MB, which was starved too, so it probably delayed everything by seconds. That is not proven. The same seed on reserved CPUs had no violation.
+- **AA. For about 25 s, readers were late and blind, also under harmless faults,** with 2,015 `late` gaps. The rest of the machine had a load average of 160. Not traced.
+- The starved run of seed 4051 also had a `replay_gap`. It appears to be the time before the recorder's first snapshot, which the documents make a gap, and the rule does not except.
+
+No run of 0.4.0 had the profiles `full` or `peak`, or lasted long enough for `resource_growth`.
+
 ## The audit of 0.3.0
 
 ### What the documents promise and require, and how it is broken

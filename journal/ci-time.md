@@ -64,3 +64,28 @@ About 20 of its test files contain the checkout's path, so ccache misses them in
 `scripts/check` with one changed source file took 131 s on 28 cores at a load average of 58, and 1,000 core-seconds. After a change to widely included headers it took 258 s.
 The timed C++ tests are included because they add only 20 s, and the client and the feed have no others.
 clang-tidy checks a changed header by itself, not through every file that includes it, so the CI can still find more.
+
+## A margin for the limit
+
+A cold run on the CI's machine took 1,113 s of 1,200. Here a cold one took 1,222 s: 714 s with every core busy, and 508 s of timed tests, which leave most of their cores idle.
+
+| Change | Gain | Source |
+|---|---|---|
+| The lint runs at idle priority on half of the cores, and the timed tests do not wait for it | About 120 s | Estimated: it is about 4,000 core-seconds, and alone it ran for the last 98 s of the first phase |
+| About 100 tests of the feed, the client and the backtest without deadlines take one core instead of four | About 70 s | Estimated from their sums: 640 s under ASan and 135 s in each other build |
+| Each accelerator mock runs the node tests in four shards | About 30 s | Their 32 s were the whole step in two builds; the longest shard takes 14 s |
+| ccache's depend mode | About 20 s | Estimated: 0.2 s of preprocessing for each of 3,500 files |
+
+The first was rejected above untried. The Python tests have since passed with two cores for each worker at a load average of 50 to 130, except for [the causes that were then fixed](intermittent-tests.md). A thread at idle
+priority disturbs them far less.
+
+With all four, one cold run here took 900 s, and all its 7,089 tests passed: 546 s for the builds and the deterministic tests, 328 s for the timed tests, and 25 s more for the lint.
+The guess that the lint would end before the sanitizers' timed tests was wrong.
+
+| Option that lost | Reason |
+|---|---|
+| A precompiled header of GoogleTest and the standard library | 12 to 22% of three files' CPU time, and a false `-Wstringop-overflow` in a fourth |
+| Unity builds of the tests | Names in anonymous namespaces collide, and the batches change with each new file |
+| A smaller quarantine for ASan | 28.5 s against 28.5 s for one simulation test |
+
+`scripts/check` with one changed source file now takes 1,593 core-seconds, or 50 s of 32 cores before its tails and its timed tests. That one run took 326 s on 20 cores at a load average of about 110.

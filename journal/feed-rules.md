@@ -46,7 +46,7 @@ bound of *f′* + `path_delay` for the new state. If it is after *t*, then *f′
 
 **Argument.** Every field of a table is then either invalid, or the result of one snapshot and the messages after it, so it is the same at every publisher that has it.
 
-[A later change](stated-losses.md) made a stated loss that of every publisher again. At first, `publish_feed_gap()` only kept its name. A message vouches for everything before it, so a handler that has not stated a loss has true prices, and may supply them.
+[A later change](stated-losses.md) made a stated loss that of every publisher again, and was removed. At first, `publish_feed_gap()` only kept its name. A message vouches for everything before it, so a handler that has not stated a loss has true prices, and may supply them.
 Making the call a reset of the feed would have kept "every reader gets a gap", but lets the position go back. A second field for losses without a position would have
 brought back the announcements, because a host that is ahead must refuse a table without that loss.
 

@@ -1,16 +1,16 @@
 # Corrections of the scenario harness
 
-No correction is a gain of the product. The branch `baseline-harness` is 27ef8a3 with only the harness's commits, so that a comparison has the same harness on both sides.
+No correction is a gain of the product. A comparison with 27ef8a3 cherry-picks these commits onto it, so that it has the same harness on both sides. Their conflicts are only in the journal, and the last one's option `answers_clock_probes`, which stays out.
 
-| On `baseline-harness` | Change |
+| Commit | Change |
 |---|---|
-| be17576 | Capture the feed's arrivals with a packet socket |
-| 7e9cab0 | Keep the feed's own source times in scenarios |
-| 3960aaf | Report a scenario's bytes for each update |
-| 28b9d38 | Run a scenario on separate machines, and show where its time goes |
-| 3514d5a | Add scenarios for narrow unicast links, paused threads and the limits |
-| 3c32ad4 | Keep the scenario for real machines apart from the emulated ones |
-| a8b678f | Round scenarios' feed times to a small part of max_age |
+| b459e72 | Capture the feed's arrivals with a packet socket |
+| 3f87033 | Keep the feed's own source times in scenarios |
+| 2796b56 | Report a scenario's bytes for each update |
+| 4383ec8 | Run a scenario on separate machines, and show where its time goes |
+| 9347e0e | Add scenarios for narrow unicast links, paused threads and the limits |
+| 67ff451 | Keep the scenario for real machines apart from the emulated ones |
+| c8cdb04 | Round scenarios' feed times to a small part of max_age |
 
 ## The tap stalled the feed
 

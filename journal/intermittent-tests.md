@@ -1,4 +1,4 @@
-# Three tests that failed under load
+# Tests that failed intermittently
 
 | Test | Cause | Change |
 |---|---|---|
@@ -38,3 +38,35 @@ One of the earlier runs also had a `wrong_delivery`, by 9 µs. The checker allow
 
 The scenario `default-socket-buffers` has `unjustified_blind` if four run at once on two overloaded CPUs. In the three runs whose logs were read, a restarted publisher needed a second
 to start, or single passes took 100 to 244 ms.
+
+## Why three whole runs of the CI failed
+
+Each had another failure. The timed suites were then repeated on 8 to 12 CPUs that compilers also used, at load averages of 50 to 180, with 2 to 4 cores for each worker. The counts are from those runs, by descending rate.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `test_racing.py`, under ThreadSanitizer | 12 of 24 | The test's. In 8 the feed started before the publisher, whose readers rightly got a feed gap at sequence 1. In 4 the spinning threads made the reader late | The feed starts last. The reader that counts gaps has a `max_age` of 10 s, so only a lost update gives it one |
+| A joining host never had a fresh price, with unicast | 2 of 20 | **The product's.** `Receiver::poll` asked a new peer by its index before `ServerDirectory` had grown, which only a datagram caused. ASan's build aborted; a release build read beyond the array | `poll` updates it too. `PollFollowsAHostListThatGrewSinceTheLastDatagram` |
+| `RacingThreads` | 2 of 25 rounds with a data race; 2 of 14 with wrong slots | **The product's**, below | The model's workload `owner_without_input` |
+| `DeliversEveryUpdateAfterTheReceiveBufferOverflows` | 3 of 72 | Packed updates no longer filled the socket, so only a race with the receiver lost any | The second round is sent into the full socket. 1,017 of 1,017 passed |
+| `RepairsAnOverflowWithoutAFurtherCall`, under ThreadSanitizer | 7 of 208 | Its 300,000 calls took over the 2 s for which a sender retains a datagram | 300 calls, and a slow clock at the source. The first guess, the repair timeout of 500 ms, was wrong: the hole was abandoned after 3 ms |
+| A daemon under ASan did not exit | 2 of 540 tests | The teardown's SIGCONT followed its SIGINT. LeakSanitizer stops the exiting process's threads with ptrace, SIGCONT discards that SIGSTOP, and it waits forever. With repeated SIGCONT 5 of 7 exits hung, and without it 0 of 113 | Only a stopped process gets SIGCONT. The supervisor sends it first |
+| `BatchesFastCalls...`, under ThreadSanitizer | 2 of 537 | There a call can take as long as a send, so each of 500 was rightly sent at once, and the socket holds 480 | Rounds of 250. The datagram count is asserted in every other build |
+| `test_reload_pins_partitions_and_refuses_another_rule` | 1 | It wrote the refused file before the feed had started and before each daemon had reloaded | It waits for the pinned partitions' updates first |
+| `test_checker_accepts_correct_reader` | 1 | The readers were rightly blind when the test stopped them | It waits until each correct one is live |
+| `test_histogram_of_a_paused_reader_counts_every_update[skipping]` | 1 | The test's feed was too slow to lap the ring in the pause | The pause lasts for at least a lap |
+| `HelperPausedForASecondIsNeverLapped` | 1 | The helper had won no claim when the test ended | It waits for one |
+| A C++ test's feed port was in use | 1 | It was a free ephemeral port, which any new socket can take | Ports below that range, reserved by an abstract socket |
+| A port was in use | 1 | Ports are probed before the daemons bind them. Workers had ranges of 20, and some clusters use 33; other test runs shared all ranges | Ranges of 40, each reserved by an abstract socket |
+
+**The claim log.** The helper claims records, and clears the head's `unstored_count` only after it has stored their slots. If it was paused before that, the owner stored them again at each call, also once it had adopted them
+and published a later position. That position lets the helper reuse those records. An owner that was paused inside such a repeated store then wrote a later update into an old slot, with that slot's valid version, for any reader a
+quarter of a lap behind. The model check missed it because its owner had input at every step, and so always replaced the head. A claim below the owner's position is now never stored again.
+The wrong slots are too rare for real threads to prove the fix: 3 runs of about 850 before it, and none of about 850 after it. The model fails without it and passes with it.
+
+**Back-to-back pauses** of the two racing threads are in the simulation (`BackToBackPausesOfBothRacersCostNoUpdate`). With real threads, whether the second pause is hidden depends on how fast the first thread reads its backlog.
+
+**Still dependent on CPU time,** because their deadlines are the promises that they check: the audits, and the scenarios. At a load average of 80 or more, `test_promises_hold_for_linked_publishers[mirror]` and
+`test_readers_are_live_a_second_after_both_publishers_return` each missed a recovery deadline once.
+
+A failed process test now reports the processes that have exited and every nonzero counter, and `.ci/run` ends with the failed tests' output. The CI's report of the joining host had only the reader's timeout.

@@ -43,3 +43,23 @@ A long hold is released at the publisher's full speed. That can lap its sender t
 
 It is 3M updates, or 29 MB. A socket buffer of the default 16 MiB takes about half of that, so the rest is repaired. The hold takes 4M updates, and the sender retains 13M.
 The hold's 190 MB are only address space, except for the first 6 MB, until a long hole needs them.
+
+## A narrow path
+
+On 60 machines, every run in which the feeder's machine lost over a quarter of its CPU time had late publishers, and the worst were over 1 s late and had feed gaps. Their counters showed only 30 to 70 requests for 7,000 to 13,000 repairs.
+The status that ends an answer directly follows it, so a queue that the answer has filled drops the status. The publisher then waited for its timeout, up to 800 ms, and never reduced its window.
+
+The first model hid this: its queue was limited in bytes, so a status always fitted. With a limit in datagrams, and with the path, the way back and the sender each stalled at random, it collapses like the machines.
+Cells are the p99 of an update's delay in ms, over five bursts of 100 ms. "In order" is a path without loss that has the same stalls.
+
+| Path, MB/s | Queue, MB | Stalled | Burst, updates/s | In order | Before | Timeout from the first repair | That, and a timeout halves the window | **A repeated status** |
+|---|---|---|---|---|---|---|---|---|
+| 150 | 1.4 | 15% | 10M | 33 | 81 | 59 | 60 | 57 |
+| 150 | 1.4 | 35% | 10M | 89 | 111 | 110 | 126 | 112 |
+| 150 | 1.4 | 35% | 20M | 130 | 324 | 279 | 370 | 262 |
+| 100 | 1.4 | 35% | 10M | 166 | 643 | 1,079 | 664 | 464 |
+| 100 | 1.4 | 35% | 20M | 222 | 1,104 | 1,809 | 821, with gaps | 399 |
+| 45 | 0.2 | 1% | 10M | 129 | 553 | 2,449, with gaps | 479 | 249 |
+
+Tuning the publisher's timeout only moved the collapse. A larger minimum window changed nothing. Several flows do not help either: a pair of those machines carried 100 to 198 MB/s over one flow or four.
+What is left is [the order of repairs and live data](bugs/narrow-feed-path.md).

@@ -4,7 +4,7 @@
 
 At 53020d0, 1,000,000 seeds had 20 liveness violations, so 100,000 new seeds passed about one time in seven. Of these and earlier ones, 27
 still failed at 660c445. Each was traced with a temporary log of the election's inputs and of every feed item. Few shared a cause.
-Eight seeds were [faults of the checkers](simulation-exemptions.md#where-the-checkers-were-wrong), and four are [still open](simulation-exemptions.md#open).
+Eight seeds were [faults of the checkers](simulation-exemptions.md#where-the-checkers-were-wrong), and four are [still open](simulation-exemptions.md#open-at-the-time).
 
 ## Faults of the product
 

@@ -233,3 +233,12 @@ It covers 98270a7e to 45e1882c. The reviewer wrote none of them.
 | [`skip_empty_message`](bugs/checker-emptied-messages.md) (c1b34bac) | The checker was wrong. In seed 980055635 the host had the feed gap at 217 and 18 placeholders, and docs/architecture.md gives each message without updates one, so position 235 is exact. The new rule passes only the updates that the simulated handler dropped, and compares valid fields with the later state. With every loss report suppressed, both forms fail 52 of 200 seeds from 990000001 with `reported_losses`, and 42 with `changing_subscriptions` and `conflation` too (no UDP or unsequenced feed) |
 | The `socket` case of `test_example_sender_that_restarts_inside_a_line_sends_the_whole_line` has a mark (dd3762f6) | Looser, because [its fix was undone](bugs/example-sender-restart-inside-line.md), so it cannot be restored. The assertion is unchanged, the mark is strict, and the wrong answer is a known issue. The `pipe` case is as strict: its 0.2 s end early only if the sender consumes the partial line. By reading |
 | The rest | New tests and seeds only, by reading. Every earlier seed is kept |
+
+## Intermittent tests
+
+[Their entry](intermittent-tests.md) has the causes. Someone who did not write these changes accepted them.
+
+| Change | Verdict |
+|---|---|
+| `BatchesFastCalls...` asserts no datagram count under ThreadSanitizer | Looser in that build, whose calls are not fast. The other three keep the limit |
+| The reader of test_racing.py has a `max_age` of 10 s | Looser: it no longer gets a `late` gap. A lost update still fails the test |

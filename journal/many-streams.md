@@ -53,9 +53,64 @@ The last two rows come from a machine whose virtual CPUs waited for a sixth of t
 
 These runs use 26 or more CPUs and the one stream uses 5, so the machine's waits hit them much harder. That does not prove that the tail is the machine's: one busy stream beside 15 idle ones
 never had a p99.9 below 11 ms, which a stall in the daemon would also explain. The candidates are the page faults of arrays that are no longer populated, and the monitors' passes over all tables.
-The next measurement needs dedicated cores, and each stream's `max_duty_cycle_ns`.
 
-`BatchPacer` bounds the rate at one datagram for each `batch_interval` and stream, plus one for each 64 updates. Two alternatives were not built:
+
+### The time table
+
+`bench/streams/time-table many-streams` on an idle machine of 32 vCPUs, two runs, in µs. A stage's figures are the upper bounds of its power-of-two buckets.
+
+| Stage | 1 stream, p50 | 1 stream, p99.9 | 16 streams, p50 | 16 streams, p99.9 |
+|---|---|---|---|---|
+| Feed | 16 | 33 | 16 | 33 |
+| Publication | under 1 | 66; 131 | under 1 | 66 |
+| Sending | 8 | 66; 131 | 66 | 262 |
+| Receipt | 66 | 262 | 66 | 16,777 |
+| Scheduled time to callback | 17; 19 | 170; 195 | 81; 80 | 19,923; 18,350 |
+
+The receiver's thread was busy for 1.7 and 1.8 s with one stream, and for 4.3 and 3.8 s with 16. It waited under 2 ms for its CPU and took 46 page faults, and its longest pass was 0.6 and 2.1 ms.
+So neither candidate above was right, and the tail is a queue before the receiver. It had the same height with one busy stream and with a `batch_interval` of 128 µs.
+
+**The queue is the opening.** The generator opens at 2M updates/s or more, in each stream. So the 16 offered 120,000 updates, a third of them definitions, at 32M/s, and the one stream offered them at 2M/s.
+The receiver needs about 100 ns for each, and they are 0.8% of a run. `many-streams` now opens its streams at 2M/s together, and `many-streams-opening` keeps the former workload. That corrects the harness, and is no gain.
+On 8 shared CPUs with one spinning stream, the p99.9 was 8 to 29 ms before the correction and 0.79 ms in one run after it.
+
+**What stands in the way.** At a constant 10M/s the thread was busy all the time, with 182,000 datagrams a second and a p50 of 508 µs. The bursts of the scenario are therefore at its limit. Pacing at 128 µs cut its busy time to 2.9 s
+and raised the p50 to 120 µs; at 20 µs it fell 140 ms behind.
+
+### The corrected scenario
+
+Six runs at full size, on two guests that waited 31 to 259 s for their host's CPUs in each half minute, had ratios of 3, 22, 24, 152, 170 and 247, and no gap or violation. They measure the hypervisor.
+So the intervals were compared with one spinning stream and 15 sleeping ones, on 11 CPUs of an Emerald Rapids guest. Medians (range) of six alternating runs, in µs:
+
+| Streams | `batch_interval` | p50 | p99 | p99.9 | Ratio |
+|---|---|---|---|---|---|
+| 1 | 0 | 12 (9-13) | 70 (55-90) | 205 (96-713) | |
+| 16 | 64 | 45 (42-48) | 218 (131-328) | 795 (745-4,063) | 3.9 |
+| 16 | 96 | 58 (55-60) | 147 (122-340) | 668 (352-1,180) | 3.3 |
+| 16 | 128 | 70 (68-73) | 170 (152-203) | 590 (414-705) | 2.9 |
+
+No interval meets 1.5, and a quiet machine would probably not help. One stream's p99.9 is then about 100 µs, which leaves 50 µs for the interval and for the turns of 15 other streams.
+
+A quiet Zen 3 guest then ran the full size three times with 64 µs: a p99.9 of 5.2, 5.6 and 13.9 ms against 89 to 110 µs for one stream, and a p99 nearly as high. So there a burst exceeds the thread.
+**The default is now 8 µs for each stream, and the pacer's target 128 updates,** since the target of 64 had kept a burst at 156,000 datagrams a second whatever the interval. Three alternating runs of 3 s on the 11 CPUs, in µs:
+
+| Bursts | Pacing | p50 | p99 | p99.9 |
+|---|---|---|---|---|
+| 10M/s | 64 µs or 64 updates | 43, 42, 43 | 105, 113, 105 | 512, 614, 459 |
+| 10M/s | **128 µs or 128 updates** | 80, 79, 74 | 166, 160, 143 | 256, 311, 287 |
+| 14M/s | 64 µs or 64 updates | 46, 47, 43 | 124, 152, 127 | 516, 434, 2,785 |
+| 14M/s | **128 µs or 128 updates** | 79, 79, 73 | 184, 176, 152 | 827, 795, 479 |
+
+It halves the p99.9 at the design load, and costs 35 µs at the median. At 14M/s the runs show no gain.
+
+### The stall of each second
+
+Runs on the development machines had a stall of 12 to 24 ms about once a second, in which only the receiver's CPU took no samples. It is the machine's: with an empty spin loop on each of 12 CPUs,
+the same one lost 107 and 113 ms in 5 s, up to 29 ms at a time. The receiver had merely been pinned to it. The table above leaves that CPU out.
+
+### Pacing
+
+`BatchPacer` bounds the rate at one datagram for each `batch_interval` and stream, plus one for each 128 updates. Two alternatives were not built:
 
 - An interval that falls with the square root of the stream's rate minimizes the mean delay. Without the total rate it overloads the thread when all streams burst together.
 - Feedback from the receivers would pace only when needed, so that 15 idle streams would not cost a busy one 30 µs. It acts only after a queue has formed. It is the next step.
@@ -72,6 +127,8 @@ The next measurement needs dedicated cores, and each stream's `max_duty_cycle_ns
 
 With a publisher it takes 1.6% to 1.9%, for the 8,000 heartbeats a second that a `max_age` of 1 ms needs. The segment stays allocated: heartbeats walk through the whole ring, and a page that tmpfs
 cannot supply later is a SIGBUS. Its default ring is an eighth as large instead, which gives 28 MiB instead of 87.
+
+Of the 16 MiB of private memory, 8 are the writer's prefaulted table. Without that, each stream's opening would take huge page faults on the thread of all, so it stays. The CPU time is mostly the kernel's receive path.
 
 Comparing the four readable flags as a `std::array` called `memcmp`, which was 11% of a spinning thread's samples.
 

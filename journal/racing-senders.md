@@ -90,6 +90,8 @@ reader's p99.9 was 0.5 and 1.4 ms. With a busy hypervisor they reach 200 ms.
 
 ## What racing ring writers need
 
+They are [built now](racing-writers.md), and the second thread has become the default.
+
 `paused-daemons` still has a remote p99.9 of 10 ms, because it also pauses the publishing thread and the receivers. Senders could race without a claim because they only read. Writers need more:
 
 - **An input for each thread.** Each path now has the whole stream in order, so a receiver's second thread can take the mirror group, and a publisher's can take line B. Two sockets on one group [stall the kernel](harness-corrections.md).

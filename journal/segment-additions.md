@@ -23,4 +23,9 @@ Writing it also showed that a writer compared the whole geometry before it kept 
 `symbol_changed_filtered` from 48.7M executions to 1,679, and every test still passed. Only its run time showed that. The read is now skipped where it has no effect,
 and `SearchReachesTheEntriesOfAFirstSnapshot` fails if the search collapses again.
 
+**Whole daemons.** `tests/later_release` builds a publisher, a receiver and a recovery server with one more field in each message and segment struct. A second whole build would take a third of the CI's time.
+It compiles only the 70 sources that include a changed header, at `-Og` with a precompiled header, and links this build's libraries for the rest: about 2 core-minutes. With the command line's own sources it was 2.75.
+A transport that inserts a field into each datagram would be cheaper still, but misses the datagrams inside fragments and every `sizeof`.
+In `rolling-upgrade` each daemon changes to that build and back, at 1M updates/s over the rotation with 1% loss. No reader had a gap, and the product needed no change.
+
 **Not covered.** New kinds of updates, as opposed to control records, and a new writer that appends a region to an existing file.

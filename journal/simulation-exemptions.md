@@ -46,7 +46,9 @@ These follow from a promise's terms or from a choice, not from such a pair.
 - A late standby may supply a more complete table in the second half of constant faults, which takes two epochs instead of one.
 - In half of the runs with constant faults, handlers load no snapshot in the last 2.5 s. In the others, each one that is accepted permits two more epochs.
 - After a handler has passed a message without its content, P7 requires no earlier field from a standby that had joined late. Their streams differ, so it discards the table that it copied.
-- A handler's snapshot need not reach readers once its publisher has asked for another.
+- A handler's snapshot need not reach readers once its publisher has asked for another, also between two messages (seed 85006154).
+- A standby that has replaced its snapshot by a table without a gap may then copy a stream with a later gap, if that has each of its fields again. Readers must have every field of that snapshot, but not its coverage (seed 106015386).
+- The first snapshot that a handler loads after the faults, while every reader is live, is a new gap with its own second (seed 83008035).
 - A sender that restarts under its old session start has later feed times than before (by 6 ms if its clock is in a standstill). One whose clock also stands still sends what
   looks like a retransmission. Its content differs, but no publisher keeps content, and a lost datagram would hide that too.
 - With `unequal_lines`, the retained feed covers the difference between the lines. With `variable_messages`, a publisher's ring has at least 64 slots.

@@ -1,4 +1,26 @@
-# Stated losses reach every publisher
+# Stated losses: an exchange between publishers, and its removal
+
+## The rule now
+
+`publish_feed_gap()` is one handler's loss: its publisher writes the gap at once, and never copies or continues a table from before it. And a loss of every handler is a `kFeedGap` update in a numbered message.
+Both are functions of one publisher's own calls, so no partition, crash or restart can lose one.
+
+The exchange below could not be made safe. A statement without a number is known to one process, so a partition or a crash can always hide it ([bug](bugs/unannounced-stated-loss.md)).
+
+| Option | Verdict |
+|---|---|
+| Hosts store the stated sequence, and refuse a table without it | More code in every host, and a standby that is cut off still has no effect |
+| Keep the name for unsequenced feeds only | No compiler or start-up check can tell which feed a later call will belong to |
+| Treat the call as a refused one | Built, and undone: two handlers that stated one loss 10 ms apart each copied the other's table, and the old price stayed fresh without any fault |
+| Another name for the local meaning | Built, and undone. It alone fails at compile time, but it also breaks every unsequenced caller, for whom nothing changes |
+| **The same name with the local meaning** | Chosen. The first such call of a sequenced feed with a standby logs a warning, and the start-up error that every linked handler of 0.3 gets names the change |
+
+The cost: a program of 0.3 that ignores both, and reports an upstream loss in one handler only, has that loss supplied by the other handler's earlier prices.
+
+It deleted the exchange, a bit of the feed mark and a 5 ms timer. The simulation's rule is again that a loss which every handler has stated is a feed gap, and its rule of completeness no longer trusts a publisher's own account.
+`LocalLoss.*` and `GapUpdate.*` replace the `StatedLoss` tests. The case of `LossWithSnapshot` under [Cost](#cost) remains, but only if both handlers state the loss.
+
+The rest describes the exchange.
 
 ## Problem
 

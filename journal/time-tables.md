@@ -273,6 +273,218 @@ Higher bursts and a small MTU, one run of 9 s each on that cluster:
 
 So 10M/s is the highest burst after which the median reader stays live. Above it, the rotation's 1.5 streams exceed a host's input, and then the feed's one flow is full. Neither collapses the cluster: the median host is late by a few hundred milliseconds, and knows it.
 
+### Why hosts that are short of CPU time have gaps
+
+The question: which mechanism gives a starved host's readers their gaps, what uses that host's CPU time, and does a pair of machines carry more over several flows? The stalls and the tunnels' cost exist only on those machines,
+and a forwarder's work and the number of paths that reorder a host's input depend on all 60.
+
+Commit 261ead6. This cluster was quiet: the median machine lost 3 to 6% of its CPU time. **None of 16 runs had a gap.** Raw sockets had a p50 of 5.7 to 6.5 ms and a p99 of 29 to 33 ms.
+
+| Variant, two runs of 9 s | Median reader: p50, ms | p99 | MB/s in |
+|---|---|---|---|
+| Default | 9.7; 9.2 | 38; 35 | 47 |
+| A batch in 250 µs | 7.7; 8.2 | 29; 35 | 50 |
+| In 450 µs | 9.3; 8.1 | 39; 137 | 49 |
+| In 2 ms | 7.3; 9.0 | 22; 33 | 44 |
+| Shards from 4 kB | 8.6; 9.9 | 33; 46 | 46 |
+| 8 data shards | 11.2; 8.0 | 80; 38 | 45 |
+| Both | 8.7; 8.7 | 74; 47 | 44 |
+
+The variants differ by less than the publishers' stolen time explains, so the defaults stay. A plain host is busy for 1.5 of its 4 cores:
+
+| Part, by `perf` on one host | Cores |
+|---|---|
+| 21 readers, with the harness's recording | 0.52 |
+| The machine's tunnels | 0.57 |
+| The receiver | 0.26 |
+| Its forwarding, waking and monitoring threads | 0.08 |
+
+On the next cluster, 5 to 16 hosts lost over 30% of their CPU time. Nearly all gaps there were `late` ones of the reader of all instruments: it falls `max_lag` behind in a burst and takes a snapshot, as designed.
+With default rings and buffers instead of the scenario's, one or two such hosts in each run also had `lapped` readers and took a snapshot.
+
+### A backlog in a long burst
+
+The question: does [a window on the rotation](send-window.md) shorten the recovery from a publisher's stall or failover in a burst, which size is right, and do eight data shards add to it? The model's queues are a guess,
+and only the full cluster has the real ones, and 58 paths into each host.
+
+The run that raised it, at 261ead6, had bursts of 600 ms in every 3 s, so that each fault began at one: a forwarding host lost power, one was paused for 2 s, one had 5% loss, ten were partitioned for 4 s, and each publisher lost power.
+No feed update was lost, and the longest recovery took 438 ms. **The failover took 1.37 s** until the last reader was live: 100 ms to the takeover, and the rest until hosts had caught up inside the burst.
+Eight hosts without a fault had a gap. [The window's entry](send-window.md) has the answer.
+
+### After: the send window, repeated statuses and cheaper readers
+
+The question: with those changes and the daemons' own priority, does the design load run for 60 s without a gap on 60 machines, and how long is a failover inside a burst? Both depend on the real machines' stalls and queues.
+
+Commit f576ac3, on a new cluster without any choice of machines. Three runs of 60 s with new seeds, each followed by raw sockets for 15 s.
+**The typical update took 7.5 to 8.3 ms, against 6.4 to 7.7 ms by raw sockets and 2.7 to 4.3 ms by round trips. Each run had gaps on one to six hosts, and blind readers on one.** No answer was wrong, and no feed update lost.
+The feeder's machine was quiet, so these runs do not show the gain of the repeated statuses, and the cluster differs from the earlier ones. The feed path's longest round trip was 80 to 134 ms, so they say nothing about P6.
+
+| Measure | Run 1 | 2 | 3 |
+|---|---|---|---|
+| Median reader: p50, ms | 7.5 | 8.2 | 8.3 |
+| Raw sockets: p50 | 6.4 | 7.7 | 6.8 |
+| Median reader: p99 | 55 | 49 | 46 |
+| Raw sockets: p99 | 61 | 75 | 66 |
+| 90th percentile host: p99 | 157 | 170 | 134 |
+| Raw sockets: the same | 90 | 112 | 100 |
+| Last host: p99 | 1,269 | 909 | 376 |
+| Raw sockets: the same | 461 | 227 | 223 |
+| Median reader's time live | 99.71% | 99.95% | 100% |
+| Hosts with a reader's gap | 1 | 6 | 3 |
+| Violations; those listed are all `unjustified_blind` | 150 | 91 | 30 |
+| Epochs | 2 | 3 | 2 |
+
+The tables of run 2:
+
+| From the scheduled time until | Typical: median host | 90% | Last | Slowest 1%: median host | 90% | Last |
+|---|---|---|---|---|---|---|
+| Sent by the feed | 251 µs | 251 µs | 251 µs | 547 µs | 547 µs | 547 µs |
+| In the publisher's ring | 1.52 ms | 1.52 ms | 1.52 ms | 26.7 ms | 26.7 ms | 26.7 ms |
+| In another host's ring | 7.19 ms | 14.6 ms | 75.1 ms | 46.2 ms | 171 ms | 889 ms |
+| In its median reader's callback | 8.27 ms | 17.5 ms | 84.9 ms | 48.9 ms | 170 ms | 910 ms |
+
+| Machine, share of its CPUs | Computing | System calls | Kernel and other programs | Disk | Stolen | Idle, readers live | Idle, readers not live | MB/s out | MB/s in |
+|---|---|---|---|---|---|---|---|---|---|
+| The feed's | 3% | 3% | 10% | 0% | 0% | 84% | 0% | 57 | 0 |
+| The active publisher's | 11% | 6% | 11% | 0% | 7% | 64% | 0% | 47 | 33 |
+| The fastest 90% of the others | 15% | 7% | 17% | 0% | 7% | 53% | 0% | 53 | 50 |
+| The last 10% | 16% | 7% | 11% | 0% | 46% | 19% | 2% | 7 | 50 |
+
+| Last hosts | Slowest 1% | Time live | Busy | Stolen | Daemon threads queued | MB/s out | Updates missed | Snapshots | Readers' gaps | Probable cause |
+|---|---|---|---|---|---|---|---|---|---|---|
+| edge31 | 910 ms | 64.4% | 31% | 56% | 0.58 | 4 | 5,252,230 | 1 | 40 late | A slower machine |
+| edge38 | 206 ms | 97.6% | 38% | 35% | 0.31 | 11 | 83,385 | 1 | 0 | A slower machine |
+| server1 | 205 ms | 95.6% | 35% | 40% | 0.49 | 16 | 550,264 | 1 | 3 late | A slower machine |
+| edge7 | 201 ms | 94.4% | 24% | 58% | 0.41 | 0 | 7,354 | 1 | 1 late | A slower machine |
+| edge6 | 184 ms | 97.9% | 37% | 42% | 0.35 | 4 | 266,972 | 1 | 2 late | A slower machine |
+| edge41, the median | 48.9 ms | 100.0% | 36% | 13% | 0.16 | 50 | 61,993 | 1 | 0 |  |
+
+- **The last host was the same machine in every run,** and the only one with blind readers. It lost 49 to 56% of its CPU time. No host took a second snapshot, so every gap was a reader's own.
+- **The typical update** takes 1.5 ms to the publisher's ring, 5.7 ms through the rotation and 1 ms to a reader. Machines are idle for half of the time, and wait for the tunnels, as with raw sockets.
+- With bursts of 20M/s, the p99 was 134 ms and the median reader live for 95%, without a violation. With datagrams of 1,472 bytes, they were 269 ms and 85%. Each is one run of 9 s.
+
+**The faults of [the long bursts](#a-backlog-in-a-long-burst) were worse than before.** Both power losses hit the active publisher. The failovers took 1.88 and 1.33 s, and neither continued the stream, so every reader had a gap.
+The longest recovery took 1.35 s, and there were five takeovers before the first power loss. No feed update was lost, and no answer was wrong.
+
+| Failover | Until the takeover | What the standby's log shows |
+|---|---|---|
+| First | 1.1 to 1.4 s | Ready 0.3 s before, and then `stream_behind`. It missed 4.7M updates of the stream |
+| Second | 0.1 to 0.4 s | Nothing. It had restarted 12 s before |
+
+A standby retains 2M updates, which are 210 ms of a burst, so any longer wait ends in a snapshot. Why they waited was not traced. This cluster was noisier than the one whose takeover took 100 ms,
+but one run each cannot exclude that the window, or the tolerance that a restarted standby now inherits, made it worse.
+
+### Why a failover in a burst is slow
+
+The question: which rule makes the standby wait for over a second, why does it take over without a fault, and what delays the hosts after the takeover? One machine and the simulation show none of it,
+so it depends on the real machines' stalls and on 58 paths into each host. The standby prints the election's inputs, and each receiver its backlog.
+
+A script stopped the active publisher and its server about 30 ms into a burst, and killed them 1.5 s later. Eleven such crashes at 5a90eb9 were all continued, and none waited for a second.
+
+| Phase | With a backlog of 0.6M updates | Of 1.0 to 1.1M | Least possible |
+|---|---|---|---|
+| The standby waits: its tolerance, or until the backlog is half of what it can continue | 55 to 65 ms | 105 to 205 ms | 25 ms, the timeout |
+| It writes the backlog, on the thread that would send it | 17 to 24 ms | 26 to 61 ms | 0 |
+| The median host is stale | 0 to 149 ms | 269 to 593 ms | 0 |
+
+**The network drains a backlog at about 11M updates/s,** which is 220 MB/s into each host with the parity. So in a burst of 10M/s a backlog hardly shrinks, and if it is older than `max_age`, readers are stale until the burst ends.
+The assumption that 200 ms suffice for any backlog was wrong, and so was the value of the tolerance: four takeovers without a crash cost the median host 0, 0, 0 and 69 ms of stale time.
+The backlog's limit was also ignored while any host had one update more than the standby's, which after a crash is the usual case.
+
+Now the tolerance ends at a quarter of `retained_feed_updates`, 52 ms of a burst, and the backlog counts from the stream's head (`CrashInABurst.*`: 68 ms to the takeover, 203 before).
+Alternating runs of 50 s on a second, quieter cluster. Each figure is one crash's stale time in ms; add `max_age`, 100 ms, for the time since the crash.
+
+| Bursts | Code | Median host | Last host | Other hosts with a gap in the run |
+|---|---|---|---|---|
+| 100 ms in each second | Before | 122, 112, 99, 0, 105, 108, 80 | 169 to 277 | 0 |
+| | After | 121, 0, 0, 247, 0, 150 | 0 to 361 | 0 |
+| 600 ms in every 3 s | Before | 646, 706, 689, 712, 0 | 887 to 1,232 | 32 |
+| | After | 0, 1,335, 0, 0, 0 | 0 to 2,208 | 30 |
+
+- **With the scenario's bursts, every failover took under 500 ms on every host, without a gap,** before and after. That cluster's publishers had a low tolerance.
+- **The 1,335 ms were a late feed.** The new publisher's own feed was held from 60 ms after its takeover until 0.6 s after the burst: [a loss on a nearly full path](bugs/narrow-feed-path.md), by its log. That may also explain the 1.1 s of the earlier run, whose feed was up to 570 ms late.
+- **Bursts of 600 ms are beyond the slower hosts** with or without a crash. Their readers of many instruments get `late` gaps.
+
+The real faults in those long bursts, at 62697a1: no feed update was lost, and every takeover was a continuation. The first power loss hit the standby. After the second, the median host was never stale,
+the 90th percentile for 655 ms and the last host for 1,068 ms. The longest recovery took 1.36 s. Two stalls of the active publisher caused takeovers, with 505 and 766 ms of stale time, and 15 hosts without a fault had gaps.
+
+A second question for 9 machines: does [the independent audit](audit.md) find a wrong answer with separate clocks, real power losses and real partitions? Namespaces share one clock and one scheduler.
+
+### Release 0.4.0
+
+The question: do the changed repairs, election and takeover hold the design load on 60 machines, and what are the release's figures? The changes were measured only in the simulation and on one machine.
+
+**The median reader's p50 was 7 to 191 ms, by the CPU time that the hypervisor took. No run was without a gap, and none had a wrong answer.** The machines were noisier than ever before: raw sockets' p50 varied from 3.6 to 17 ms.
+Nine runs of 60 s with new seeds, each followed by raw sockets, whose source is a publisher's machine and not the feeder's. Times are in ms.
+
+| Cluster, commit | Feeder's stolen cores | p50 | Raw | p99 | Raw | Last host's p99 | Time live | Hosts with a gap | With a blind reader |
+|---|---|---|---|---|---|---|---|---|---|
+| First, cacfbc6 | 0.0 of 4 | 7.2 | 3.6 | 36 | 34 | 201 | 99.9% | 3 | 0 |
+| | 2.4 | 191 | 4.0 | 2,162 | 33 | 2,310 | 45% | 60 | 60 |
+| | 2.3 | 51 | 4.2 | 433 | 39 | 487 | 73% | 2 | 3 |
+| The same with another feeder | 1.2 | 21 | No result | 2,299 | | 4,199 | 71% | 60 | 60 |
+| | 1.5 | 36 | 11 | 480 | 75 | 4,266 | 76% | 7 | 11 |
+| | 1.2 | 28 | 17 | 873 | 100 | 1,138 | 79% | 5 | 60 |
+| Second, 605d66e | 0.4 of 8 | 20 | 13 | 99 | 58 | 386 | 99.6% | 4 | 2 |
+| | 0.9 | 21 | 8.8 | 119 | 77 | 397 | 98.7% | 3 | 2 |
+| | 0.4 | 15 | 5.8 | 91 | 45 | 380 | 99.3% | 4 | 2 |
+| Between those, e8303c4 for 30 s | 0.9 | 16 | | 64 | | 406 | 100% | 2 | 0 |
+| | 0.2 | 13 | | 63 | | 652 | 100% | 3 | 1 |
+| | 0.5 | 18 | | 204 | | 1,412 | 93.5% | 4 | 1 |
+
+- **The two runs with gaps on every host lost 21M and 9M feed updates.** The feeder's machine fell further behind than its history of repairs reaches. Readers were told.
+- **The release was worse than e8303c4 in two pairs and better in one.** Its median host also lost more CPU time in all three, so the pairs show no gain and cannot exclude a small loss.
+- **Six crashes in bursts at 605d66e** were all continued. The median host was stale for 0 to 215 ms and the 90th percentile for up to 280; the last one for 288 to 2,045 ms. Four other hosts had gaps in that run.
+  With the slow feeder of the first cluster, the median host was stale for up to 613 ms. The checker had not finished a further such run after four minutes, and it was abandoned.
+- Bursts of 20M/s left the median reader live for 78% and 14% of 15 s, and datagrams of 1,472 bytes for 78% and 70%, all on the first cluster while it was slow.
+
+The tables of the last run of 605d66e. Its typical update took 14.9 ms, and the limit is 2.6 ms: three hops of half the idle round trip.
+
+| From the scheduled time until | Typical: median host | 90% | Last | Slowest 1%: median host | 90% | Last |
+|---|---|---|---|---|---|---|
+| Sent by the feed | 278 µs | 278 µs | 278 µs | 2.05 ms | 2.05 ms | 2.05 ms |
+| In the publisher's ring | 3.2 ms | 3.2 ms | 3.2 ms | 85.9 ms | 85.9 ms | 85.9 ms |
+| In another host's ring | 11.6 ms | 17.4 ms | 31.5 ms | 81.8 ms | 163 ms | 382 ms |
+| In its median reader's callback | 14.9 ms | 22.4 ms | 37.5 ms | 91.1 ms | 175 ms | 387 ms |
+
+| Machine, share of its CPUs | Computing | System calls | Kernel and other programs | Disk | Stolen | Idle, readers live | Idle, readers not live | MB/s out | MB/s in |
+|---|---|---|---|---|---|---|---|---|---|
+| The feed's | 1% | 2% | 6% | 0% | 5% | 86% | 0% | 62 | 0 |
+| The active publisher's | 9% | 7% | 12% | 0% | 22% | 50% | 0% | 44 | 32 |
+| The fastest 90% of the others | 14% | 7% | 15% | 0% | 14% | 50% | 0% | 48 | 46 |
+| The last 10% | 15% | 6% | 10% | 0% | 39% | 28% | 2% | 14 | 52 |
+
+| Last hosts | Slowest 1% | Time live | Busy | Stolen | Daemon threads queued | MB/s out | Updates missed | Snapshots | Readers' gaps | Probable cause |
+|---|---|---|---|---|---|---|---|---|---|---|
+| relay3 | 387 ms | 92.0% | 39% | 24% | 0.34 | 26 | 1,324,676 | 1 | 6 late | Waiting for repairs |
+| edge32 | 336 ms | 89.1% | 28% | 52% | 0.47 | 7 | 1,164,821 | 1 | 5 late | A slower machine |
+| edge11 | 268 ms | 94.3% | 30% | 48% | 0.33 | 9 | 158,914 | 1 | 2 late | A slower machine |
+| relay1 | 262 ms | 94.3% | 34% | 26% | 0.32 | 25 | 129,333 | 1 | 2 late | A slower machine |
+| source1 | 232 ms | 93.9% | 29% | 42% | 0.46 | 3 | 2,440,158 | 0 | 0 | A slower machine |
+| edge8, the median | 91.1 ms | 99.2% | 38% | 9% | 0.19 | 56 | 41,575 | 1 | 0 |  |
+
+**What stands in the way** of a run without a gap is the hypervisor: the last hosts lose 24 to 52% of their CPU time, and they are other machines in each run. A reader that is too far behind must skip to a snapshot, by P4.
+The feed's single path is the other limit. It carries 100 to 200 MB/s between two such machines, and a burst needs 100.
+
+### Two sites
+
+The question: does a second site 35 ms away get the design load without a gap on separate machines, also when a machine at an end of the link loses power? Emulated hosts share one clock, and their link has no real queue.
+The smallest cluster that answers it has the feed, two publishers, and two gateways and four hosts at each site.
+
+`scenarios/machines/two-sites.toml` on 15 machines of 4 vCPUs, with a round trip of 70 ms and 0.1% loss between the sites, and no `min_link_delay`. One run each. **Neither had a gap or a violation.**
+
+| Measure | No fault, 20 s | Each of the four gateways loses power in turn, 45 s |
+|---|---|---|
+| Remote plain hosts: p50, ms | 42 to 45 | 42 to 47 |
+| Their p99 | 61 to 75 | 373 to 548 |
+| Their time live, with a `max_age` of 250 ms | 100% | 95% |
+| Home plain hosts: p50 | 3 to 8 | 3 to 5 |
+| Their time live | 100% | 99.5 to 100% |
+| The link's bytes, in streams | 1.23 | |
+| Longest stale period of a remote host | None | 0.9 s, for a home gateway lost just before a burst |
+
+The limit of the typical update is 35 ms of the link and about 5 ms of the other hops. While the second home gateway was the source, bursts made remote readers stale for up to 0.4 s. It lost a quarter of its CPU time, and was not replaced.
+
 ### `unicast-design-load` on one machine
 
 Three alternating pairs on an idle guest. The hypervisor was busy during the first pair. The earlier commit had two relays.
@@ -392,3 +604,46 @@ The stages are the medians of four further runs of `bench/tail/time-stages deplo
 | The p50 or p90 between two healthy intervals | 1.35 | 1.11 | 1.22 | |
 
 Pauses of 10 ms of a sending thread are hidden. Those of a ring's writer are not, and need [racing writers](racing-senders.md#what-racing-ring-writers-need).
+
+### After racing ring writers
+
+Ten alternating runs on one guest with a quiet hypervisor, without a violation. 7d05614 has [mirror threads](racing-writers.md), and so 30 spinning threads instead of 26; that entry has each change's own gain.
+**Pauses of 10 ms are hidden. The remote p50 is 32 µs against a target of 25, and the worst remote reader met 200 µs in three runs of ten.** Cells are the median (range), in µs. `deployed-single-path` had three runs.
+
+| Measure | 27ef8a3 | `deployed-single-path` | `deployed` | `paused-daemons` |
+|---|---|---|---|---|
+| An empty loop's p99.9 | 36 (26-45) | 36 (26-47) | 37 (35-41) | 36 (25-43) |
+| Local p50 | 9.7 (8.8-13.2) | 10.4 (10.1-11.8) | 11.8 (10.5-13.4) | 12.0 (9.9-12.9) |
+| Local p99.9 | 157 (67-3,670) | 112 (78-138) | 111 (86-202) | 113 (88-161) |
+| Worst local reader's p99.9 | 226 (79-3,680) | 168 (84-634) | 129 (96-839) | 150 (96-371) |
+| Remote p50 | 41 (39-58) | 34 (33-46) | 32 (27-36) | 32 (27-35) |
+| Remote p99 | 222 (103-1,501) | 216 (188-362) | 130 (98-166) | 135 (102-158) |
+| Remote p99.9 | 492 (148-4,529) | 370 (343-801) | 187 (137-350) | 198 (148-254) |
+| Worst remote reader's p99.9 | 1,458 (200-4,998) | 478 (409-826) | 253 (149-3,853) | 317 (171-1,175) |
+
+The stages are the medians of four further runs of `bench/tail/time-stages deployed`. Each cell is the mean over those updates.
+
+| Stage, µs | Local: typical | Slowest 1% | Slowest 0.1% | Remote: typical | Slowest 1% | Slowest 0.1% |
+|---|---|---|---|---|---|---|
+| From the arrival until the publisher's receive call | 5.6 | 51 | 66 | 5.6 | 42 | 50 |
+| That call | 1.8 | 10.9 | 9.2 | 1.8 | 9.1 | 7.8 |
+| The sending thread is in an earlier send |  |  |  | 1.8 | 27 | 37 |
+| Admit, write, read the ring, encode |  |  |  | 3.9 | 22 | 30 |
+| The send call, until delivery |  |  |  | 9.8 | 15.6 | 17.1 |
+| In the receiver's socket |  |  |  | 0.2 | 8.9 | 12.6 |
+| Its receive call |  |  |  | 1.8 | 4.2 | 5.7 |
+| Decode, write, and the host's first callback | 4.0 | 39 | 44 | 4.9 | 20 | 28 |
+| This reader's callback | 0.6 | 8.3 | 39 | 0.7 | 10.7 | 50 |
+| Total | 12.2 | 106 | 166 | 30 | 158 | 228 |
+
+| Thread, share of the run | Calls with data | Computing, until its next call | Disk | Waiting for input |
+|---|---|---|---|---|
+| Publisher | 22% | 33% | 0 | 45% |
+| Each sender | 59 to 72% | Up to 41%, with its waiting | 0 | |
+| Each receiving thread | 9% | 15% | 0 | 76% |
+
+- **The remote p50 of 25 µs.** The five stages in the kernel take 19 µs, the wait for a free sender 1.8, and two rings need 1.3 each: a limit of about 23.5 on this guest. The product's two stages take 9 µs, so the target leaves them about 4.
+- **The local p99.9 of 50 µs.** The worst reader has 3.5 times an empty loop's. The largest part of the slowest 0.1% is the wait in the feed's socket, behind the publishing thread's stall and its backlog. A helper starts only after 40 µs, and
+  most timer ticks stop all cores together, so racing cannot hide a short stall. The local p50 is 2 µs above 27ef8a3's, of which claims are about 1.
+- **The worst remote reader's 200 µs.** The median reader met it in six runs. Where the tail was higher, the readers' own stage was most of it (417 of 595 µs in the worst traced run), and a reader's core cannot be doubled.
+  Otherwise it is spread over the feed's socket, the senders and the receiver, none of which has more than a quarter.

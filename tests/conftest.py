@@ -2,18 +2,20 @@
 
 import inspect
 import os
+import signal
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 import pytest
 
 from furlong_scenario.sandbox import call_in_sandbox
 from support.bridged_cluster import run_bridged_test
-from support.loopback_cluster import WORKER_COUNT, WORKER_INDEX, LoopbackCluster
+from support.loopback_cluster import LoopbackCluster
 from support.namespaces import require_sandbox_command
 
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % WORKER_COUNT
 SOURCE_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build" / "release")).resolve()
 
@@ -22,6 +24,9 @@ sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
 
 # A sanitizer build has no Python module.
 collect_ignore = ["python"] if BUILD_DIRECTORY.name in ("sanitize", "thread") else []
+
+# A shell's background job ignores SIGINT, and so would the programs that the tests stop with it.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_configure():
@@ -55,6 +60,16 @@ def pytest_pyfunc_call(pyfuncitem):
     return True
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Adds the counters to the report of a failed test, before its fixtures stop the daemons."""
+    report = (yield).get_result()
+    if call.when == "call" and report.failed and hasattr(report.longrepr, "addsection"):
+        for name, value in item.funcargs.items():
+            if isinstance(value, LoopbackCluster):
+                report.longrepr.addsection(f"State of {name}", value.describe_state())
+
+
 @pytest.fixture(scope="session")
 def source_directory():
     return SOURCE_DIRECTORY
@@ -80,10 +95,8 @@ def prefix(build_directory, tmp_path_factory):
 
 @pytest.fixture
 def cluster(furlong_binary, source_directory):
-    with tempfile.TemporaryDirectory(prefix="cli-test-", dir="/dev/shm") as directory:
-        cluster = LoopbackCluster(furlong_binary, source_directory / "examples" / "cluster.toml", Path(directory))
+    with LoopbackCluster.open_temporary(furlong_binary, source_directory / "examples" / "cluster.toml") as cluster:
         yield cluster
-        cluster.stop_processes()
 
 
 @pytest.fixture

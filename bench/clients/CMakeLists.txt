@@ -15,4 +15,6 @@ target_link_libraries(clients_publish_bench PRIVATE furlong::publisher furlong::
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")  # As furlong_bench_common.
   add_executable(clients_prefix_cost prefix_cost.cpp)
   target_link_libraries(clients_prefix_cost PRIVATE furlong_bench_common furlong::client fmt::fmt)
+  add_executable(clients_drain_cost drain_cost.cpp)
+  target_link_libraries(clients_drain_cost PRIVATE furlong_bench_common furlong::client furlong::c fmt::fmt)
 endif()

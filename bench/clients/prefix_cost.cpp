@@ -4,42 +4,19 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <random>
 
-#include "common/processes.hpp"
 #include "furlong/subscriber.hpp"
-#include "segment/segment_file.hpp"
-#include "segment/segment_writer.hpp"
+#include "market.hpp"
 
 namespace furlong::bench {
 namespace {
 
 constexpr std::int64_t kUpdateIntervalNs = 500;
 
-// Three letters of an underlying, and the number of an option. A letter has 1/26 of the instruments.
-Symbol make_symbol(std::uint32_t instrument_id) {
-  const auto get_letter = [&](std::uint32_t divisor) { return static_cast<char>('A' + instrument_id / divisor % 26); };
-  return Symbol::parse(fmt::format("{}{}{}{:08}", get_letter(1), get_letter(26), get_letter(676), instrument_id))
-      .value_or(Symbol{});
-}
-
-class Market {
+class PrefixChanger {
  public:
-  explicit Market(std::uint32_t instrument_count)
-      : instrument_count_(instrument_count),
-        file_(SegmentFile::open_for_writer({.directory = directory_.get_host_path(0),
-                                            .stream = "bench",
-                                            .ring_slots = 1U << 20U,
-                                            .max_instruments = instrument_count,
-                                            .max_age_ns = kMillisecondNs})) {
-    std::vector<InstrumentState> states(instrument_count);
-    for (std::uint32_t id = 0; id < instrument_count; ++id) {
-      states[id] = {.valid_fields = kDefinitionValid | kStatusValid | kVolumeValid, .is_defined = 1};
-      states[id].symbol = make_symbol(id);
-    }
-    writer_.install({.epoch = {1, 1}, .next_sequence = 1, .instrument_count = instrument_count}, states,
-                    {0, -kNoTimeNs, 0}, 0);
-  }
+  PrefixChanger(std::uint32_t instrument_count, std::uint32_t partition_count)
+      : market_(instrument_count, partition_count, kMillisecondNs) {}
 
   void change_prefix(const std::string& removed_prefix, const std::string& added_prefix) {
     while (subscriber_.get_status() != Status::kLive || status_ != Status::kLive) poll();
@@ -48,7 +25,7 @@ class Market {
     if (!removed_prefix.empty()) subscriber_.unsubscribe_prefix(removed_prefix);
     const std::int64_t removed_ns = get_time_ns();
     subscriber_.subscribe_prefix(added_prefix);
-    std::int64_t longest_poll_ns = 0;
+    std::int64_t longest_poll_ns = get_time_ns() - removed_ns;
     while (subscriber_.has_pending_additions()) longest_poll_ns = std::max(longest_poll_ns, poll());
     const std::int64_t end_ns = get_time_ns();
     poll();
@@ -69,20 +46,16 @@ class Market {
     const std::int64_t now_ns = get_time_ns();
     for (origin_time_ns_ = std::max(origin_time_ns_, now_ns - 10 * kMillisecondNs); origin_time_ns_ < now_ns;
          origin_time_ns_ += kUpdateIntervalNs) {
-      writer_.append_update(make_quote(random_() % instrument_count_, 1, {1, 2, 3, 4}), origin_time_ns_);
+      market_.append_quote(origin_time_ns_);
     }
-    writer_.commit();
+    market_.commit();
     const std::int64_t start_ns = get_time_ns();
     subscriber_.poll(*this);
     return get_time_ns() - start_ns;
   }
 
-  std::uint32_t instrument_count_;
-  SharedMemoryDirectory directory_{"/dev/shm"};
-  SegmentFile file_;
-  SegmentWriter writer_{file_.get_bytes()};
-  Subscriber subscriber_{{.stream = "bench", .directory = directory_.get_host_path(0), .starts_empty = true}};
-  std::minstd_rand random_{1};
+  Market market_;
+  Subscriber subscriber_{{.stream = "bench", .directory = market_.get_directory(), .prefixes = {"ZZZ0"}}};
   std::int64_t origin_time_ns_ = 0;
   Status status_ = Status::kStale;
   std::size_t added_count_ = 0;
@@ -95,14 +68,16 @@ class Market {
 int main(int argument_count, char** arguments) try {
   CLI::App app("Replaces a subscriber's prefix by each of the given ones in turn, at 2M updates/s");
   std::uint32_t instrument_count = 1'500'000;
+  std::uint32_t partition_count = 1;
   std::vector<std::string> prefixes{"SPX", "QQ", "A", "B", "C", "A", "IBM"};
   app.option_defaults()->always_capture_default();
-  app.add_option("prefixes", prefixes, "One to three capital letters each");
+  app.add_option("prefixes", prefixes, "One to three capital letters each. Three and a 0 need one partition");
+  app.add_option("--partitions", partition_count);
   app.add_option("--instruments", instrument_count)->check(CLI::Range(1U, furlong::kMaxInstrumentLimit));
   CLI11_PARSE(app, argument_count, arguments);
-  furlong::bench::Market market(instrument_count);
+  furlong::bench::PrefixChanger changer(instrument_count, partition_count);
   for (std::string previous; const std::string& prefix : prefixes)
-    market.change_prefix(std::exchange(previous, prefix), prefix);
+    changer.change_prefix(std::exchange(previous, prefix), prefix);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s: %s\n", arguments[0], error.what());
   return 1;

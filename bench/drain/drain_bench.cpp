@@ -1,4 +1,4 @@
-// The rate at which a publisher, its standby and a receiver each work off a backlog in their sockets:
+// The rate at which a publisher, its standby and a receiver each drain a backlog in their sockets:
 //   scripts/with-hosts 3 build/release/bin/drain_bench
 // Each round stops one daemon, sends the backlog with a FeedSender, resumes the daemon and watches its segment's
 // cursor. A subscriber on each host then compares every update with the one that was sent. It prints one line of JSON.

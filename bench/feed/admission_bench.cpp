@@ -20,7 +20,9 @@ constexpr std::size_t kBufferSize = 2304;  // A multiple of each batch size.
 
 struct CountingSink final : FeedSink {
   void start_session(std::int64_t /*now_ns*/) noexcept override {}
-  void apply_gap(std::uint64_t /*next_sequence*/, std::int64_t /*now_ns*/) noexcept override { ++gap_count; }
+  void apply_gap(std::uint64_t /*next_sequence*/, bool /*is_local*/, std::int64_t /*now_ns*/) noexcept override {
+    ++gap_count;
+  }
   void apply_updates(const UpdateRun& run, std::int64_t /*origin_time_ns*/) noexcept override {
     update_count += run.updates.size();
   }

@@ -1,11 +1,12 @@
 // Calls FeedSender with one update at a time for 2 s, open-loop, and checks what a receiver gets on two loopback lines:
-//   feed_sender_bench cpp|c RATE
+//   feed_sender_bench cpp|c RATE [PARTITION_COUNT]
 // A RATE of 0 is unpaced. Latency counts from an update's scheduled time to its delivery in order.
 
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <deque>
 #include <exception>
 #include <filesystem>
 #include <fstream>
@@ -25,7 +26,7 @@ namespace {
 constexpr std::int64_t kDurationNs = 2 * kSecondNs;
 constexpr std::uint32_t kInstrumentCount = 40'000;
 
-constexpr std::string_view kConfig = R"(stream = "feed_sender_bench"
+constexpr std::string_view kConfig = R"(max_instruments = 65536
 network = { key_file = "key", socket_buffer_bytes = 4_000_000 }
 hosts = [{ name = "alpha", address = "127.0.70.1", roles = ["publisher"] }]
 [feed]
@@ -34,14 +35,18 @@ line_a = "0.0.0.0:24730"
 line_b = "0.0.0.0:24731"
 sender_addresses = ["127.0.70.2"]
 session_file = "session"
-)";
+[[streams]]
+name = "feed_sender_bench"
+number = 1
+partitions = )";
 
 template <typename SendUpdates>
-bool measure_calls(UdpSource& source, double rate, SendUpdates send_updates) {
+bool measure_calls(std::deque<UdpSource>& sources, double rate, SendUpdates send_updates) {
   std::atomic<std::uint64_t> received_count = 0;
   scenario::Histogram latencies;
   std::jthread receiver([&](const std::stop_token& stop) {
-    for (std::uint64_t count = 0; !stop.stop_requested();) {
+    for (std::uint64_t count = 0, index = 0; !stop.stop_requested(); ++index) {
+      UdpSource& source = sources[index % sources.size()];
       static_cast<void>(source.take_clock_sample());
       const FeedBatch* const message = source.poll(get_time_ns());
       if (message == nullptr) continue;
@@ -56,7 +61,8 @@ bool measure_calls(UdpSource& source, double rate, SendUpdates send_updates) {
   });
   std::vector<Update> definitions;
   for (std::uint32_t id = 0; id != kInstrumentCount; ++id)
-    definitions.push_back(make_definition(id, 0, Symbol::parse(fmt::format("SYM{}", id)).value_or(Symbol{})));
+    definitions.push_back(make_definition(
+        id, 0, Symbol::parse(fmt::format("{:c}{:c}{}", 'A' + id % 26, 'A' + id / 26 % 26, id)).value_or(Symbol{})));
   send_updates(definitions, get_time_ns());
 
   const std::int64_t start_ns = get_time_ns() + 300 * kMillisecondNs;
@@ -83,16 +89,18 @@ bool measure_calls(UdpSource& source, double rate, SendUpdates send_updates) {
   return received_count == sent_count;
 }
 
-bool run_benchmark(const std::filesystem::path& directory, bool uses_c, double rate) {
+bool run_benchmark(const std::filesystem::path& directory, bool uses_c, double rate, int partition_count) {
   const std::string path = directory / "cluster.toml";
-  std::ofstream(path) << kConfig;
+  std::ofstream(path) << kConfig << partition_count;
   std::ofstream(directory / "key") << std::string(64, '7') << '\n';
   std::filesystem::permissions(directory / "key", std::filesystem::perms::owner_read);
-  const Config config = load_config(path);
-  UdpSource source(config.feed, config.cluster, config.cluster.hosts[0], nullptr);
+  const ClusterFile file = load_cluster_file(path);
+  std::deque<UdpSource> sources;
+  for (const Config& config : file.streams)
+    sources.emplace_back(config.feed, config.cluster, config.cluster.hosts[0], nullptr);
   if (!uses_c) {
     FeedSender sender({.config_path = path});
-    return measure_calls(source, rate, [&](std::span<const Update> updates, std::int64_t time_ns) {
+    return measure_calls(sources, rate, [&](std::span<const Update> updates, std::int64_t time_ns) {
       static_cast<void>(sender.send(updates, time_ns));
     });
   }
@@ -100,7 +108,7 @@ bool run_benchmark(const std::filesystem::path& directory, bool uses_c, double r
   const std::unique_ptr<FurlongFeedSender, void (*)(FurlongFeedSender*)> sender(
       furlong_feed_sender_open(path.c_str(), nullptr, &error), furlong_feed_sender_close);
   if (!sender) throw std::runtime_error(error.message);
-  return measure_calls(source, rate, [&](std::span<const Update> updates, std::int64_t time_ns) {
+  return measure_calls(sources, rate, [&](std::span<const Update> updates, std::int64_t time_ns) {
     furlong_feed_sender_send(sender.get(), reinterpret_cast<const FurlongUpdate*>(updates.data()), updates.size(),
                              time_ns);
   });
@@ -111,10 +119,11 @@ bool run_benchmark(const std::filesystem::path& directory, bool uses_c, double r
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> arguments(argv, argv + argc);
-  if (argc != 3) throw std::invalid_argument("usage: feed_sender_bench cpp|c RATE");
+  if (argc != 3 && argc != 4) throw std::invalid_argument("usage: feed_sender_bench cpp|c RATE [PARTITION_COUNT]");
   const auto directory = std::filesystem::temp_directory_path() / fmt::format("feed_sender_bench-{}", getpid());
   std::filesystem::create_directory(directory);
-  const bool is_complete = furlong::run_benchmark(directory, arguments[1] == "c", std::stod(arguments[2]));
+  const bool is_complete = furlong::run_benchmark(directory, arguments[1] == "c", std::stod(arguments[2]),
+                                                  argc == 4 ? std::stoi(arguments[3]) : 1);
   std::filesystem::remove_all(directory);
   return is_complete ? 0 : 1;
 } catch (const std::exception& error) {

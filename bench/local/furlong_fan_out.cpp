@@ -66,7 +66,7 @@ class FurlongSystem {
 
   void run_daemon(int host) const {
     enter_host_namespace(options_, host);
-    const auto node = (host == 0 ? make_recovery_node : make_receiver_node)(config_, config_.hosts[host]);
+    const auto node = (host == 0 ? make_recovery_node : make_receiver_node)(config_, config_.hosts[host], nullptr);
     while (true) {
       if (!node->poll()) node->wait();
     }

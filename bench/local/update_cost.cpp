@@ -11,6 +11,7 @@
 #include "furlong/publisher.hpp"
 #include "furlong/subscriber.hpp"
 #include "node/node.hpp"
+#include "segment/line_group.hpp"
 
 namespace furlong::bench {
 namespace {
@@ -259,6 +260,7 @@ int main(int argument_count, char** arguments) try {
   app.add_flag("--c", interface.is_c, "Subscribe through the C API");
   app.add_flag("--spans", interface.takes_spans, "Use on_updates instead of on_update");
   app.add_flag("--updates-only", interface.is_updates_only, "Keep no states, unless the case has a filter");
+  app.add_flag_callback("--no-avx512", [] { furlong::is_avx512_enabled = false; });
   CLI11_PARSE(app, argument_count, arguments);
   const Workload workload(options);
   for (const std::string& name : cases) run_case(name, workload, options.max_batch_size, interface);

@@ -276,7 +276,8 @@ void add_options(CLI::App& app, SocketBenchOptions& options) {
   app.add_flag("--connected", options.is_connected);
   app.add_flag("--multicast-loop", options.is_looped);
   app.add_flag("--no-checksum", options.has_no_checksum, "SO_NO_CHECK, which UDP_SEGMENT refuses");
-  app.add_flag("--timestamps", options.has_timestamps, "SO_TIMESTAMPNS, for which the `product` call has no room");
+  app.add_flag("--timestamps", options.has_timestamps,
+               "SO_TIMESTAMPNS, for which the `product` call has no control buffer");
   app.add_option("--receive-calls", options.receive_calls,
                  "Each gets a line of output; `product` is UdpSocket::receive")
       ->transform(CLI::CheckedTransformer(kReceiveCalls));

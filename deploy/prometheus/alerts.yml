@@ -147,3 +147,22 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.role }} of {{ $labels.host }} refused the cluster file, and keeps its earlier hosts"
+
+      - alert: FurlongStageLate
+        expr: rate(furlong_stage_late_samples_total[1m]) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "On {{ $labels.host }}, the stage {{ $labels.stage }} often takes over half of max_age"
+
+      - alert: FurlongInstrumentsNearLimit
+        expr: max by (stream) (furlong_instruments / furlong_max_instruments) > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: "Stream {{ $labels.stream }} uses {{ $value | humanizePercentage }} of max_instruments"
+
+      - alert: FurlongRingNearLimit
+        expr: furlong_ring_slots / furlong_peak_update_rate < 0.05
+        labels: {severity: warning}
+        annotations:
+          summary: "At the peak rate, the ring of {{ $labels.host }} holds only {{ $value | humanizeDuration }}"

@@ -1,4 +1,4 @@
-add_library(itch STATIC feed_receiver.cpp normalizer.cpp options.cpp order_book.cpp request_window.cpp sequencer.cpp
+add_library(itch STATIC feed_receiver.cpp normalizer.cpp options.cpp request_window.cpp sequencer.cpp
                         session.cpp session_discovery.cpp snapshot_client.cpp socket.cpp)
 target_include_directories(itch PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(itch PUBLIC furlong::publisher)

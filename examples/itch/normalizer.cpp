@@ -1,5 +1,7 @@
 #include "normalizer.hpp"
 
+#include <furlong/instrument_state.hpp>
+
 #include "fields.hpp"
 
 namespace itch {
@@ -48,7 +50,7 @@ std::span<const furlong::Update> Normalizer::apply_message(std::string_view mess
     if (id >= instruments_.size()) instruments_.resize(id + 1);
     apply_instrument_message(message, id);
   }
-  for (std::size_t index = 1; index < updates_.size(); ++index) updates_[index - 1].flags &= ~furlong::kEndOfEventFlag;
+  for (furlong::Update& update : updates_) update.flags = &update == &updates_.back() ? furlong::kEndOfEventFlag : 0;
   return updates_;
 }
 
@@ -59,8 +61,10 @@ std::span<const furlong::Update> Normalizer::make_snapshot() {
     if (!instrument.symbol) continue;
     updates_.push_back(furlong::make_definition(id, time_ns_, *instrument.symbol));
     add_status(id);
-    updates_.push_back(furlong::make_quote(id, instrument.quote_time_ns, instrument.book.get_quote()));
-    if (has_all_trades_)
+    add_book(id, {}, instrument.book_time_ns);
+    if (instrument.has_all_orders)
+      updates_.push_back(furlong::make_quote(id, instrument.quote_time_ns, instrument.orders.get_quote()));
+    if (has_all_trades_ && instrument.has_all_trades)
       updates_.push_back(furlong::make_trade_summary(id, instrument.trade_time_ns, instrument.trades));
   }
   return updates_;
@@ -81,7 +85,8 @@ void Normalizer::apply_instrument_message(std::string_view message, std::uint32_
       instrument.symbol = furlong::Symbol::parse(read_text(message, 11, 8));
       if (!instrument.symbol) throw std::runtime_error("stock_locate=" + std::to_string(id) + " has an invalid symbol");
       updates_.push_back(furlong::make_definition(id, time_ns_, *instrument.symbol));
-      return add_status(id);
+      add_status(id);
+      return add_book(id, {}, time_ns_);
     case kTradingAction:
       instrument.trading_state = read_code(message, 19);
       return add_status(id);
@@ -99,45 +104,71 @@ void Normalizer::apply_instrument_message(std::string_view message, std::uint32_
 }
 
 void Normalizer::apply_order_message(std::string_view message, std::uint32_t id) {
-  OrderBook& book = instruments_[id].book;
-  const furlong::Quote previous_quote = book.get_quote();
+  Instrument& instrument = instruments_[id];
+  const furlong::Quote previous_quote = instrument.orders.get_quote();
+  std::optional<furlong::Book> previous_book;
+  if (book_depth_ != 0) previous_book = instrument.orders.get_book(book_depth_, time_ns_);
+  if (!change_orders(message, id)) {
+    instrument.has_all_orders = false;
+    const std::uint8_t trade_fields = instrument.has_all_trades ? 0 : furlong::kTradeValid | furlong::kVolumeValid;
+    updates_.push_back(
+        furlong::make_invalidation(id, time_ns_, furlong::kQuoteValid | furlong::kBookValid | trade_fields));
+  }
+  if (!instrument.has_all_orders) return;
+  if (previous_book) add_book(id, *previous_book, time_ns_);
+  if (const furlong::Quote quote = instrument.orders.get_quote(); quote != previous_quote) {
+    instrument.quote_time_ns = time_ns_;
+    updates_.push_back(furlong::make_quote(id, time_ns_, quote));
+  }
+}
+
+bool Normalizer::change_orders(std::string_view message, std::uint32_t id) {
+  furlong::OrderBook& orders = instruments_[id].orders;
   const auto read_reference = [&] { return read_integer(message, 11, 8); };
   switch (const char type = message.front()) {
     case kAddOrder:
     case kAddAttributedOrder:
-      book.add_order(read_reference(),
-                     {read_code(message, 19) == 'B', read_price(message, 32), read_integer(message, 20, 4)});
-      break;
+      return orders.add_order(read_reference(),
+                              {read_code(message, 19) == 'B', read_price(message, 32), read_integer(message, 20, 4)});
     case kOrderExecuted:
     case kOrderExecutedWithPrice: {
       const std::uint64_t share_count = read_integer(message, 19, 4);
-      const Order order = book.reduce_order(read_reference(), share_count);
-      const Side aggressor_side = order.is_buy ? Side::kSell : Side::kBuy;
+      const auto order = orders.reduce_order(read_reference(), share_count);
+      if (!order) {
+        instruments_[id].has_all_trades = false;
+        return false;
+      }
+      const Side aggressor_side = order->is_buy ? Side::kSell : Side::kBuy;
       if (type == kOrderExecuted) {
-        add_trade(id, {order.price, share_count}, type, aggressor_side);
+        add_trade(id, {order->price, share_count}, type, aggressor_side);
       } else if (read_code(message, 31) == 'Y') {  // The shares of a non-printable execution are in a later cross.
         add_trade(id, {read_price(message, 32), share_count}, type, aggressor_side);
       }
-      break;
+      return true;
     }
     case kOrderCancel:
-      book.reduce_order(read_reference(), read_integer(message, 19, 4));
-      break;
+      return orders.reduce_order(read_reference(), read_integer(message, 19, 4)).has_value();
     case kOrderDelete:
-      book.delete_order(read_reference());
-      break;
+      return orders.delete_order(read_reference()).has_value();
     case kOrderReplace: {
-      const bool is_buy = book.delete_order(read_reference()).is_buy;
-      book.add_order(read_integer(message, 19, 8), {is_buy, read_price(message, 31), read_integer(message, 27, 4)});
-      break;
+      const auto order = orders.delete_order(read_reference());
+      return order && orders.add_order(read_integer(message, 19, 8),
+                                       {order->is_buy, read_price(message, 31), read_integer(message, 27, 4)});
     }
     default:
-      return;
+      return true;
   }
-  if (const furlong::Quote quote = book.get_quote(); quote != previous_quote) {
-    instruments_[id].quote_time_ns = time_ns_;
-    updates_.push_back(furlong::make_quote(id, time_ns_, quote));
-  }
+}
+
+// Adds what differs from previous_book. After an empty one, that is the whole book.
+void Normalizer::add_book(std::uint32_t id, const furlong::Book& previous_book, std::int64_t time_ns) {
+  Instrument& instrument = instruments_[id];
+  if (book_depth_ == 0 || !instrument.has_all_orders) return;
+  furlong::emit_book_changes(id, previous_book, instrument.orders.get_book(book_depth_, time_ns),
+                             [&](const furlong::Update& update) {
+                               instrument.book_time_ns = time_ns;
+                               updates_.push_back(update);
+                             });
 }
 
 // The trade's `conditions` are the ITCH message type.

@@ -12,7 +12,7 @@ Session::Session(furlong::Publisher& publisher, std::string_view name, const Ses
       name_(name),
       times_(discovery.get_times().value()),
       first_new_sequence_(discovery.get_end_sequence()),
-      normalizer_(times_.midnight_ns, snapshot_server == nullptr),
+      normalizer_(times_.midnight_ns, snapshot_server == nullptr, publisher.get_book_depth()),
       sequencer_(std::bind_front(&Session::publish_message, this)),
       // The stream keeps the first snapshot after a feed gap, so a handler that has the volumes must be first.
       snapshot_check_interval_ns_((snapshot_server == nullptr ? 5 : 100) * furlong::kMillisecondNs) {

@@ -30,6 +30,12 @@ struct BacktestOptions {
   bool is_subscription_fixed = false;
   std::uint32_t max_instruments = 1U << 17U;
   CsvOptions csv = CsvOptions();
+  // Unless it is 0, DBN's MBO and MBP-10 records become books of this depth. Other files have their own books.
+  std::uint32_t book_depth = 0;
+  // For the recordings of a stream with partitions: its `partitions` and `partition_boundaries`. Each of `paths` is
+  // then what `furlong record` was given, without +INDEX. 0: one more than the boundaries.
+  std::uint32_t partition_count = 0;
+  std::vector<std::string> partition_boundaries;
 };
 
 // Plays files to a real Subscriber on the recorded clock, with no daemon and no shared memory. The same input and calls
@@ -80,6 +86,8 @@ class ScriptedBacktest final : public Backtest {
     add_update(symbol, make_trade(0, 0, trade, details));
   }
   void add_status(std::string_view symbol, TradingStatus status) { add_update(symbol, make_status(0, 0, status)); }
+  // Restates the whole book, in one event. Each side has at most kMaxBookDepth levels.
+  void add_book(std::string_view symbol, std::span<const BookLevel> bids, std::span<const BookLevel> asks);
   // Any kind but a definition. It replaces the instrument id, and a source time of 0.
   void add_update(std::string_view symbol, const Update& update);
 

@@ -35,6 +35,15 @@ struct ReaderPosition {
   friend bool operator==(const ReaderPosition&, const ReaderPosition&) = default;
 };
 
+// A stream has one partition, unless its configuration gives it more. Each has its own epochs, sequences and freshness.
+struct PartitionState {
+  bool is_subscribed = false;  // Without it, the other members have their defaults.
+  Status status = Status::kStale;
+  Epoch epoch;  // As from the subscriber's get_epoch, get_sequence and get_fresh_until_ns.
+  std::uint64_t sequence = 0;
+  std::int64_t fresh_until_ns = kNeverFreshNs;
+};
+
 // What accompanies an update.
 struct Delivery {
   Epoch epoch;
@@ -47,6 +56,7 @@ struct Delivery {
   ClockFunction clock = &get_time_ns;
   // It is the last update of its feed event that this subscriber receives. Always false in a Change.
   bool is_event_end = false;
+  std::uint32_t partition = 0;  // The epoch and the sequence are this partition's, here and in the other events.
 
   // Reads the clock, so the answer is right after a slow callback or a pause.
   [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
@@ -69,6 +79,7 @@ struct UpdateSpan {
   Epoch epoch;
   std::int64_t fresh_until_ns = kNeverFreshNs;  // Until then, every update is fresh.
   ClockFunction clock = &get_time_ns;
+  std::uint32_t partition = 0;
 
   [[nodiscard]] bool is_fresh() const noexcept { return clock() <= fresh_until_ns; }
 };
@@ -112,6 +123,7 @@ struct Gap {
   std::uint64_t first_sequence = 0;
   std::uint64_t last_sequence = 0;  // kUnknownSequence for kEpochChange.
   FeedGap feed_gap{};               // Set for kFeedGap.
+  std::uint32_t partition = 0;      // The instruments of other partitions are not affected.
 
   // True for a feed gap that follows a snapshot to say that the snapshot's state is incomplete. The loss was earlier,
   // so this event changes no state, and its feed_gap is zero.
@@ -129,6 +141,7 @@ struct Snapshot {
   bool follows_feed_gap = false;                          // The stream has had a feed gap, so fields may be invalid.
   // The state includes a part of a feed event, whose instruments are not fresh. on_event_end follows when it ends.
   bool is_inside_event = false;
+  std::uint32_t partition = 0;  // The snapshot is of its instruments only.
 };
 
 }  // namespace furlong

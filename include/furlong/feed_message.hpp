@@ -54,6 +54,15 @@ struct FeedSnapshot {
   std::span<const Update> updates;
 };
 
+// How a program marks the ends of its feed events.
+enum class EventEnds : std::uint8_t {
+  // As kFlagged. But until the program has ended an event with a quote, a trade or a user value, a call that leaves an
+  // event open returns kUndeclaredEventEnds.
+  kUndeclared,
+  kFlagged,      // By kEndOfEventFlag, so an event can span calls.
+  kEachMessage,  // Each message is one event, whatever its flags. The library copies the updates to set the flag.
+};
+
 // Never repeat a call because of its result. After the four results that name an invalid update, the call's other
 // updates were published, and what the invalid one could have changed is invalid. After the later ones, nothing was.
 // clang-format off
@@ -72,6 +81,7 @@ enum class [[nodiscard]] PublishResult : std::uint8_t {
   kFeedConflict,  // Nothing more of this session is published, unless an operator resets the feed.
   kSnapshotNotNeeded,
   kUnorderedFeed,
+  kUndeclaredEventEnds,  // The updates were published, but readers are stale until their event ends.
 };
 // clang-format on
 

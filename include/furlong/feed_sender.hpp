@@ -15,7 +15,7 @@ struct FeedSenderOptions {
   std::string config_path;      // The cluster's TOML file, with feed.source = "udp".
   std::string address;          // One of feed.sender_addresses. Empty: the first that this machine has.
   bool sends_refreshes = true;  // Turn it off if the updates have their own refresh cycle.
-  std::string stream;           // Its name in the file. Empty if the file has one stream.
+  std::string stream;           // Its name in the file, or STREAM+INDEX for one partition. Empty: the only stream.
   // Turn it off if the program batches its updates itself: every call then sends before it returns.
   bool queues_updates = true;
 };
@@ -28,6 +28,9 @@ struct FeedSenderOptions {
 // so a program that hangs makes every reader stale. The destructor, exit and fork first send what is queued. After
 // fork, only one of the processes may make further calls.
 //
+// For a whole stream with partitions, it sends each instrument to its symbol's partition, and the program's ids are
+// below the sum of the partitions' max_instruments. docs/partitions.md has the details.
+//
 // No call waits for the network. arrival_time_ns is on get_time_ns(): no later than the arrival, at this host, of the
 // call's input and of any later input. A backlog therefore counts as age.
 class FeedSender {
@@ -37,6 +40,9 @@ class FeedSender {
   FeedSender(FeedSender&&) noexcept;
   FeedSender& operator=(FeedSender&&) noexcept;
   ~FeedSender();
+
+  // Call it before the first update if the program does not set kEndOfEventFlag, or if its events can span calls.
+  void set_event_ends(EventEnds event_ends);
 
   // The first call of either function starts a session, which has no instruments. Its first update supersedes every
   // earlier session. An invalid update is sent too, and invalidates what it could have changed. After
@@ -56,7 +62,7 @@ class FeedSender {
   // For a new trading day: forgets every instrument, so that the next call starts a later session.
   void end_session() noexcept;
 
-  // Its session_id is the session start, or 0 between sessions.
+  // Its session_id is the session start, or 0 between sessions. It counts the updates of all partitions.
   [[nodiscard]] FeedPosition get_position() const noexcept;
   // System calls, on either line, that failed or met a full send buffer. The first failure is also logged.
   [[nodiscard]] std::uint64_t get_failed_send_count() const noexcept;

@@ -25,6 +25,7 @@ extern "C" {
 #define FURLONG_POLL_FAILED SIZE_MAX
 #define FURLONG_MAX_SYMBOL_LENGTH 24
 #define FURLONG_USER_PAYLOAD_SIZE 24
+#define FURLONG_MAX_BOOK_DEPTH 20
 #define FURLONG_PRICE_TEXT_SIZE 22  // The longest formatted price and its NUL.
 
 typedef enum FurlongUpdateKind {
@@ -34,7 +35,10 @@ typedef enum FurlongUpdateKind {
   FURLONG_KIND_DEFINITION,
   FURLONG_KIND_TRADE_SUMMARY,
   FURLONG_KIND_INVALIDATION = 7,
-  FURLONG_KIND_LAST_TRADE,            // Restates `trade` while the volume is unknown. It is not a new trade.
+  FURLONG_KIND_LAST_TRADE,  // Restates `trade` while the volume is unknown. It is not a new trade.
+  FURLONG_KIND_BID_LEVEL,   // In `level`.
+  FURLONG_KIND_ASK_LEVEL,
+  FURLONG_KIND_BOOK_RESET,
   FURLONG_KIND_FIRST_USER_KIND = 16,  // Add the index of the user-defined kind.
 } FurlongUpdateKind;
 
@@ -59,6 +63,7 @@ typedef enum FurlongValidField {
   FURLONG_VALID_QUOTE = 4,
   FURLONG_VALID_TRADE = 8,
   FURLONG_VALID_VOLUME = 16,
+  FURLONG_VALID_BOOK = 32,
   FURLONG_VALID_USER_VALUES = 128,
 } FurlongValidField;
 
@@ -99,6 +104,39 @@ typedef struct FurlongTradeSummary {
   uint64_t volume;
 } FurlongTradeSummary;
 
+// The new values at `price`. A size of 0 removes the level.
+typedef struct FurlongLevelUpdate {
+  int64_t price;
+  uint32_t size;
+  uint32_t first_reserved;
+  uint32_t order_count;
+  uint32_t second_reserved;
+} FurlongLevelUpdate;
+
+// Empties the book, which then keeps the best `depth` levels of each side. It is fresh again after level_count level
+// updates.
+typedef struct FurlongBookReset {
+  uint32_t depth;
+  uint32_t level_count;
+} FurlongBookReset;
+
+typedef struct FurlongBookLevel {
+  int64_t price;
+  uint32_t size;
+  uint32_t order_count;
+} FurlongBookLevel;
+
+typedef struct FurlongBook {
+  int64_t source_time_ns;
+  uint16_t depth;
+  uint16_t bid_count;
+  uint16_t ask_count;
+  uint16_t missing_level_count;  // Always 0 in a fresh book.
+  // The best level is first. Those from the side's count on are zero.
+  FurlongBookLevel bids[FURLONG_MAX_BOOK_DEPTH];
+  FurlongBookLevel asks[FURLONG_MAX_BOOK_DEPTH];
+} FurlongBook;
+
 typedef struct FurlongUserValue {
   int64_t source_time_ns;
   unsigned char payload[FURLONG_USER_PAYLOAD_SIZE];
@@ -118,6 +156,8 @@ typedef struct FurlongUpdate {
     uint8_t status;                          // FurlongTradingStatus.
     char symbol[FURLONG_MAX_SYMBOL_LENGTH];  // Padded with NUL; not terminated at the maximum length.
     FurlongTradeSummary trade_summary;
+    FurlongLevelUpdate level;
+    FurlongBookReset book_reset;
     unsigned char user_payload[FURLONG_USER_PAYLOAD_SIZE];
     uint8_t invalid_fields;  // FurlongValidField bits.
   };
@@ -128,7 +168,7 @@ typedef struct FurlongInstrumentState {
   uint8_t valid_fields;  // FurlongValidField bits.
   uint8_t status;        // FurlongTradingStatus.
   uint8_t is_defined;
-  uint8_t reserved[1];
+  uint8_t book_depth;  // 0 without a book.
   uint16_t lost_user_kinds;
   uint16_t user_kinds;
   FurlongQuote quote;
@@ -170,8 +210,33 @@ typedef enum FurlongGapCause {
 
 typedef enum FurlongWaitStrategy { FURLONG_WAIT_SPIN, FURLONG_WAIT_SLEEP } FurlongWaitStrategy;
 
+// It mirrors recording.hpp, and is in libfurlong_recording. start_time_ns counts from 1970, and 0 is the recording's
+// start. Returns NULL on failure, and then fills `error` unless that is NULL.
+typedef struct FurlongRecording FurlongRecording;
+FurlongRecording* furlong_recording_open(const char* path, int64_t start_time_ns, FurlongError* error) FURLONG_NOEXCEPT;
+// A subscriber that was opened with it is not affected. `recording` may be NULL.
+void furlong_recording_close(FurlongRecording* recording) FURLONG_NOEXCEPT;
+
+typedef struct FurlongPosition {
+  FurlongEpoch epoch;
+  uint64_t sequence;
+} FurlongPosition;
+
+// Each partition of a stream has its own epochs, sequences and freshness. Most streams have only partition 0.
+typedef struct FurlongPartitionState {
+  bool is_subscribed;
+  FurlongStatus status;
+  FurlongEpoch epoch;
+  uint64_t sequence;
+  int64_t fresh_until_ns;
+} FurlongPartitionState;
+
 // Only `stream` is required. Zero or NULL selects each other field's default.
 typedef struct FurlongSubscriberOptions {
+  // The caller's sizeof(FurlongSubscriberOptions) and sizeof(FurlongHandler). Both structs grow only at their ends, and
+  // a field beyond the size counts as zero, so a binding may declare only the first fields. 0: the size in release 0.4.
+  size_t struct_size;
+  size_t handler_size;
   const char* stream;
   const char* const* symbols;
   size_t symbol_count;  // With no prefixes either: every instrument, unless starts_empty.
@@ -190,9 +255,10 @@ typedef struct FurlongSubscriberOptions {
   FurlongEpoch start_after_epoch;
   uint64_t start_after_sequence;
   bool updates_only;  // Faster, but queries of an instrument answer only between a snapshot and the next update.
-  // Set it to sizeof(FurlongSubscriberOptions). Later releases add fields after it, and read only as many as it covers.
-  // 0: the struct ends here.
-  size_t struct_size;
+  const FurlongRecording* recording;  // Its updates precede those of the ring.
+  // Instead of start_after_epoch: a position for each partition, as from furlong_subscriber_get_resume_positions.
+  const FurlongPosition* start_after_partitions;
+  size_t start_after_partition_count;
 } FurlongSubscriberOptions;
 
 typedef struct FurlongDelivery {
@@ -200,6 +266,7 @@ typedef struct FurlongDelivery {
   uint64_t sequence;
   FurlongInstrument instrument;
   bool is_event_end;       // It is the last update of its feed event that this subscriber receives.
+  uint16_t partition;      // The epoch and the sequence are this partition's, here and in the other events.
   int64_t fresh_until_ns;  // On furlong_get_time_ns().
 } FurlongDelivery;
 
@@ -218,6 +285,7 @@ typedef struct FurlongUpdateSpan {
   size_t update_count;
   FurlongEpoch epoch;
   int64_t fresh_until_ns;
+  uint32_t partition;
 } FurlongUpdateSpan;
 
 // It merges all of an instrument's updates from first_sequence to delivery.sequence.
@@ -237,6 +305,7 @@ typedef struct FurlongGap {
   uint64_t last_sequence;                // FURLONG_UNKNOWN_SEQUENCE for FURLONG_GAP_EPOCH_CHANGE.
   uint64_t first_missing_feed_sequence;  // These two are set for FURLONG_GAP_FEED_GAP.
   uint64_t next_feed_sequence;
+  uint32_t partition;
 } FurlongGap;
 
 // The subscriber's state is now exactly the publisher's after `sequence` of `epoch`.
@@ -248,6 +317,7 @@ typedef struct FurlongSnapshot {
   const FurlongInstrument* changed_instruments;
   size_t changed_instrument_count;
   bool is_inside_event;  // The instruments of that feed event are not fresh until on_event_end.
+  uint32_t partition;
 } FurlongSnapshot;
 
 // Each callback may be NULL. Its arguments are valid until it returns. It may query the subscriber, change its
@@ -261,6 +331,8 @@ typedef struct FurlongHandler {
   void (*on_change)(void* context, const FurlongInstrumentState* state, const FurlongChange* change);
   void (*on_event_end)(void* context);  // Follows the last subscribed update of each feed event.
   void (*on_updates)(void* context, const FurlongUpdateSpan* span);  // Instead of on_update.
+  // Precedes the on_status that it causes.
+  void (*on_partition_status)(void* context, uint32_t partition, FurlongStatus status);
 } FurlongHandler;
 
 // Returns NULL on failure, and then fills `error` unless that is NULL. A segment that does not exist yet is not a
@@ -316,6 +388,8 @@ bool furlong_subscriber_get_fresh_volume(const FurlongSubscriber* subscriber, Fu
                                          uint64_t* volume) FURLONG_NOEXCEPT;
 bool furlong_subscriber_get_fresh_trading_status(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
                                                  FurlongTradingStatus* status) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_fresh_book(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                       FurlongBook* book) FURLONG_NOEXCEPT;
 bool furlong_subscriber_get_fresh_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
                                              uint32_t kind_index, FurlongUserValue* value) FURLONG_NOEXCEPT;
 
@@ -324,6 +398,8 @@ FurlongStatus furlong_subscriber_get_status(const FurlongSubscriber* subscriber)
 // The last known state, of any age. Not for trading decisions.
 FurlongInstrumentState furlong_subscriber_get_last_state(const FurlongSubscriber* subscriber,
                                                          FurlongInstrument instrument) FURLONG_NOEXCEPT;
+bool furlong_subscriber_get_last_book(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                      FurlongBook* book) FURLONG_NOEXCEPT;
 bool furlong_subscriber_get_last_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
                                             uint32_t kind_index, FurlongUserValue* value) FURLONG_NOEXCEPT;
 
@@ -339,6 +415,15 @@ uint64_t furlong_subscriber_get_sequence(const FurlongSubscriber* subscriber) FU
 // Writes the start_after_epoch, and returns the start_after_sequence, with which a later subscriber continues.
 uint64_t furlong_subscriber_get_resume_position(const FurlongSubscriber* subscriber,
                                                 FurlongEpoch* epoch) FURLONG_NOEXCEPT;
+// Returns the number of start_after_partitions, and writes the first max_count. `positions` may be NULL if that is 0.
+size_t furlong_subscriber_get_resume_positions(const FurlongSubscriber* subscriber, FurlongPosition* positions,
+                                               size_t max_count) FURLONG_NOEXCEPT;
+uint32_t furlong_subscriber_get_partition_count(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
+uint32_t furlong_subscriber_get_partition(const FurlongSubscriber* subscriber,
+                                          FurlongInstrument instrument) FURLONG_NOEXCEPT;
+// Reads the clock.
+FurlongPartitionState furlong_subscriber_get_partition_state(const FurlongSubscriber* subscriber,
+                                                             uint32_t partition) FURLONG_NOEXCEPT;
 int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) FURLONG_NOEXCEPT;
 // Writes why the subscriber is not live or lacks the state of an instrument, and otherwise an empty text. It is
 // truncated to text_size bytes with the NUL. Returns `text`.
@@ -371,7 +456,15 @@ typedef enum FurlongPublishResult {
   FURLONG_PUBLISH_FEED_CONFLICT,
   FURLONG_PUBLISH_SNAPSHOT_NOT_NEEDED,
   FURLONG_PUBLISH_UNORDERED_FEED,
+  FURLONG_PUBLISH_UNDECLARED_EVENT_ENDS,  // The updates were published, but readers are stale until their event ends.
 } FurlongPublishResult;
+
+// How a program marks the ends of its feed events. feed_message.hpp defines the values.
+typedef enum FurlongEventEnds {
+  FURLONG_EVENT_ENDS_UNDECLARED,
+  FURLONG_EVENT_ENDS_FLAGGED,
+  FURLONG_EVENT_ENDS_EACH_MESSAGE,
+} FurlongEventEnds;
 
 // feed_message.hpp defines the fields of the next four structs. session_start_ns and feed_time_ns are in nanoseconds
 // since 1970, and arrival_time_ns is on furlong_get_time_ns(). `updates` may be NULL if update_count is 0.
@@ -422,6 +515,8 @@ FurlongPublisher* furlong_publisher_open_stream(const char* config_path, const c
                                                 FurlongError* error) FURLONG_NOEXCEPT;
 // Sends what is already published. `publisher` may be NULL.
 void furlong_publisher_close(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
+// Call it before the first update if the program does not set FURLONG_FLAG_END_OF_EVENT, or if its events span calls.
+void furlong_publisher_set_event_ends(FurlongPublisher* publisher, FurlongEventEnds event_ends) FURLONG_NOEXCEPT;
 
 // For a sequenced feed that every publisher receives.
 FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* publisher,
@@ -444,7 +539,7 @@ FurlongPublishResult furlong_publisher_publish_timed(FurlongPublisher* publisher
 // In a sequenced feed it states nothing, and only polls.
 void furlong_publisher_publish_heartbeat(FurlongPublisher* publisher, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
 
-// States that this handler has lost updates since its last call.
+// States that this handler has lost updates since its last call. Another publisher may supply them.
 void furlong_publisher_publish_feed_gap(FurlongPublisher* publisher) FURLONG_NOEXCEPT;
 
 // Does the periodic work without a heartbeat. Returns whether there was any.
@@ -478,6 +573,7 @@ FurlongFeedSender* furlong_feed_sender_open_stream(const char* config_path, cons
                                                    FurlongError* error) FURLONG_NOEXCEPT;
 // `sender` may be NULL.
 void furlong_feed_sender_close(FurlongFeedSender* sender) FURLONG_NOEXCEPT;
+void furlong_feed_sender_set_event_ends(FurlongFeedSender* sender, FurlongEventEnds event_ends) FURLONG_NOEXCEPT;
 FurlongPublishResult furlong_feed_sender_send(FurlongFeedSender* sender, const FurlongUpdate* updates,
                                               size_t update_count, int64_t arrival_time_ns) FURLONG_NOEXCEPT;
 void furlong_feed_sender_send_heartbeat(FurlongFeedSender* sender, int64_t arrival_time_ns) FURLONG_NOEXCEPT;

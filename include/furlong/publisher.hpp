@@ -21,7 +21,8 @@ struct PublisherOptions {
   // Under systemd or `furlong publisher --supervise`, report readiness and feed the watchdog while the program keeps
   // calling this object. Turn it off if the program calls sd_notify itself.
   bool notifies_supervisor = true;
-  std::string stream;  // Its name in the file. Empty if the file has one stream.
+  // Its name in the file, or STREAM+INDEX for a partition. Empty if the file has one stream.
+  std::string stream;
 };
 
 // Makes the calling program the writer of its host's segment, and one of the stream's publishers. It starts as a
@@ -41,6 +42,9 @@ class Publisher {
   Publisher(Publisher&&) noexcept;
   Publisher& operator=(Publisher&&) noexcept;
   ~Publisher();  // Sends what is already published.
+
+  // Call it before the first update if the program does not set kEndOfEventFlag, or if its events can span calls.
+  void set_event_ends(EventEnds event_ends);
 
   // For a sequenced feed that every publisher receives, so that a failover loses nothing. A repeat is ignored, so a
   // handler may replay its session from the start, and a jump in the sequence is a feed gap. Without a message or a
@@ -68,9 +72,9 @@ class Publisher {
   // a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns = kNoFeedTime) noexcept;
 
-  // States that the feed lost updates that no jump in a sequence will show. With a sequenced feed, every reader gets a
-  // feed gap, also if this publisher is a standby. To let another publisher supply a lost message, skip its sequence
-  // instead.
+  // States that this handler lacks updates, which no jump in a sequence shows. This publisher never uses a table from
+  // before the call again. In a sequenced feed, another one whose handler has not called it may supply its own prices.
+  // A loss that a message states is better an update of the kind kFeedGap in that message, which nothing undoes.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.
@@ -95,6 +99,8 @@ class Publisher {
   [[nodiscard]] FeedPosition get_feed_position() const noexcept;
   // True once the segment file was removed or replaced. This host's readers then need a new Publisher.
   [[nodiscard]] bool is_segment_removed() const noexcept;
+  // The stream's, from the cluster file.
+  [[nodiscard]] std::uint32_t get_book_depth() const noexcept;
   // For the daemons; the type is not part of the installed interface.
   [[nodiscard]] Counters& get_counters() noexcept;
 

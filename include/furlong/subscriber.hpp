@@ -7,8 +7,10 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
+#include "furlong/book.hpp"
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/detail/poll_batch.hpp"
 #include "furlong/events.hpp"
@@ -16,6 +18,9 @@
 
 namespace furlong {
 
+class PartitionedSubscriber;
+class PartitionProvider;
+class Recording;
 class SegmentProvider;
 class SubscriberCore;
 class SubscriberWait;
@@ -54,23 +59,31 @@ struct SubscriberOptions {
   // it to the subscriber's table. Off, because queries of an instrument are then empty except between a snapshot and
   // the next update (journal/update-spans.md).
   bool updates_only = false;
+  // Instead of start_after: a position for each partition, as from Subscriber::get_resume_positions.
+  std::vector<ReaderPosition> start_after_partitions;
+  // From open_recording in recording.hpp. Its updates precede those of the ring in the same way, and polls read its
+  // files until then. It needs a stream of one partition, or the name STREAM+INDEX.
+  std::shared_ptr<const Recording> recording;
 };
 
 // Reads one stream from this host's segment. It has no thread and no socket, and the writer never waits for it.
-// Use each Subscriber from one thread at a time.
+// Use each Subscriber from one thread at a time. If the stream has several partitions, it reads those that its
+// subscription needs, and makes the host receive them. The stream name STREAM+INDEX selects one partition alone.
 class Subscriber {
  public:
   // A segment that does not exist yet is not an error: the subscriber is stale until it appears. Throws
   // std::invalid_argument for bad options, and std::runtime_error for a segment that it cannot read.
   explicit Subscriber(const SubscriberOptions& options);
   Subscriber(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
+  Subscriber(std::unique_ptr<PartitionProvider> provider, const SubscriberOptions& options);
   Subscriber(Subscriber&&) noexcept;
   Subscriber& operator=(Subscriber&&) noexcept;
   ~Subscriber();
 
   // Delivers a bounded batch of events and returns the number of updates in it. Never blocks. `handler` defines any of
   //   on_update(const Update&, const Delivery&), on_gap(const Gap&), on_snapshot(const Snapshot&), on_status(Status),
-  //   on_event_end(), which follows the last subscribed update of each feed event.
+  //   on_event_end(), which follows the last subscribed update of each feed event, and
+  //   on_partition_status(std::uint32_t partition, Status), which precedes the on_status that it causes.
   // Instead of on_update it may define on_updates(const UpdateSpan&), which takes several at a time.
   // The state includes an update's whole feed event when its callback runs. A callback may query the subscriber;
   // polling it throws std::logic_error. If a callback throws, the next poll continues with the event after it. If an
@@ -136,49 +149,76 @@ class Subscriber {
     const InstrumentState* state = find_fresh_state(instrument, kUserValuesValid);
     return state != nullptr ? get_last_user_value(instrument, kind_index) : std::nullopt;
   }
+  [[nodiscard]] std::optional<Book> get_fresh_book(InstrumentHandle instrument) const noexcept {
+    return make_book(find_fresh_state(instrument, kBookValid) != nullptr ? find_book_row(instrument, true)
+                                                                         : std::span<const BookLevel>());
+  }
+  // kLive if every subscribed partition is live.
   [[nodiscard]] Status get_status() const noexcept;
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
-  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept { return get_position().fresh_until_ns; }
+  [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
+    return partition_index_ == nullptr ? get_position().fresh_until_ns : get_combined_deadline_ns();
+  }
 
   // The state at get_sequence(), of any age. Not for trading decisions.
   [[nodiscard]] InstrumentState get_last_state(InstrumentHandle instrument) const noexcept {
     // One copy and one return statement: a second copy would wait for the store of valid_fields.
     static constexpr InstrumentState kEmpty;
-    const InstrumentState& source = has_state(instrument) ? batch_->instruments[instrument.index].state : kEmpty;
+    const auto [batch, handle] = locate_instrument(instrument);
+    const InstrumentState& source = has_state(*batch, handle) ? batch->instruments[handle].state : kEmpty;
     InstrumentState state = source;
-    state.valid_fields = detail::get_valid_fields(source, batch_->feed_gap);
+    state.valid_fields = detail::get_valid_fields(source, batch->feed_gap);
     return state;
   }
 
   // Of any age and validity. Empty if the kind is not in the last state's user_kinds, or while a snapshot is pending.
   [[nodiscard]] std::optional<UserValue> get_last_user_value(InstrumentHandle instrument,
                                                              std::uint32_t kind_index) const noexcept {
-    const detail::UserValueTable* const values = get_batch().user_values;
-    if (values == nullptr || kind_index >= values->get_kind_count() || !has_state(instrument) ||
-        (batch_->instruments[instrument.index].state.user_kinds >> kind_index & 1U) == 0) {
+    const auto [batch, handle] = locate_instrument(instrument);
+    const detail::UserValueTable* const values = batch->user_values;
+    if (values == nullptr || kind_index >= values->get_kind_count() || !has_state(*batch, handle) ||
+        (batch->instruments[handle].state.user_kinds >> kind_index & 1U) == 0) {
       return std::nullopt;
     }
-    return values->get_value(instrument.index, kind_index);
+    return values->get_value(handle, kind_index);
+  }
+  // Of any age and validity, and possibly a part of a restatement. Empty without a book, or while a snapshot is
+  // pending.
+  [[nodiscard]] std::optional<Book> get_last_book(InstrumentHandle instrument) const noexcept {
+    return make_book(find_book_row(instrument, false));
   }
 
   // Empty if `symbol` is not subscribed or, with a subscription to everything or to its prefix, not yet defined.
   [[nodiscard]] std::optional<InstrumentHandle> find_instrument(std::string_view symbol) const noexcept;
   // Valid until the next poll or subscribe. Empty for a handle that this subscriber did not issue.
   [[nodiscard]] std::string_view get_symbol(InstrumentHandle instrument) const noexcept;
-  [[nodiscard]] std::uint32_t get_instrument_count() const noexcept { return batch_->instrument_count; }
+  [[nodiscard]] std::uint32_t get_instrument_count() const noexcept {
+    return partition_index_ == nullptr ? batch_->instrument_count : partition_index_->instrument_count;
+  }
 
-  // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot.
+  // Every partition's index is below it. It can change in a poll, such as the first after the host's daemon has
+  // started.
+  [[nodiscard]] std::uint32_t get_partition_count() const noexcept;
+  [[nodiscard]] std::uint32_t get_partition(InstrumentHandle instrument) const noexcept;
+  // Reads the clock.
+  [[nodiscard]] PartitionState get_partition_state(std::uint32_t partition) const noexcept;
+
+  // The state includes every subscribed update up to this sequence of this epoch. Zero before the first snapshot. With
+  // several partitions, these three are of the one that had the latest callback.
   [[nodiscard]] Epoch get_epoch() const noexcept { return batch_->epoch; }
   [[nodiscard]] std::uint64_t get_sequence() const noexcept { return get_position().sequence; }
   // The start_after with which a later subscriber continues: every update up to it has been delivered or reported as a
   // gap. Unlike get_sequence, it does not include the undelivered rest of an event.
   [[nodiscard]] ReaderPosition get_resume_position() const noexcept;
+  // The same for start_after_partitions, by partition.
+  [[nodiscard]] std::vector<ReaderPosition> get_resume_positions() const;
   [[nodiscard]] bool is_conflating() const noexcept { return batch_->is_conflating; }
   // With `conflate`: queues a subscribed instrument for on_change although it has not changed. A program can thus
   // spread work on many instruments, such as quoting again after kStale, over later polls. If on_change requests an
   // instrument that was just reported, the request waits until the subscriber is live and has read newer data.
   void request_change(InstrumentHandle instrument);
-  // With `conflate`: how many instruments are waiting for on_change. The next that many calls are for different ones.
+  // With `conflate`: how many instruments are waiting for on_change. With one partition, the next that many calls are
+  // for different ones.
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept;
   [[nodiscard]] std::int64_t get_max_age_ns() const noexcept;
   // The time on SubscriberOptions::clock.
@@ -207,6 +247,14 @@ class Subscriber {
   [[nodiscard]] detail::PollStep start_poll() noexcept;
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
 
+  [[nodiscard]] detail::PollStep start_partitioned_poll() noexcept;
+  [[nodiscard]] detail::PollStep select_batch(detail::PollStep step) noexcept;
+  void attach_segments();
+  void adopt_partition_rule();
+  // Null if the partition is not subscribed.
+  [[nodiscard]] SubscriberCore* find_core(std::uint32_t partition) const noexcept;
+  [[nodiscard]] std::int64_t get_combined_deadline_ns() const noexcept;
+
   template <typename Handler, typename Condition>
   std::size_t poll_pending_while(Handler& handler, Condition condition);
   [[nodiscard]] detail::PendingWork get_pending_work() const noexcept;
@@ -215,7 +263,8 @@ class Subscriber {
 
   void finish_change() noexcept;
   // For a client that hands events to the program after the poll: they expired before the program was done with them.
-  void report_expiry() noexcept;
+  // Bit i of `partitions` selects partition i.
+  void report_expiry(std::uint64_t partitions) noexcept;
   void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
 
   [[noreturn]] void throw_wrong_callback() const;
@@ -227,37 +276,63 @@ class Subscriber {
   std::size_t deliver_spans(Handler& handler);
   template <typename Handler>
   void deliver_past_update(Handler& handler);
+  template <typename Handler>
+  void deliver_status(Handler& handler, detail::PollStep step);
   // Calls `deliver`, and then on_event_end if is_event_end.
   template <typename Handler, typename Deliver>
   static void deliver_with_event_end(detail::PollBatch& batch, Handler& handler, bool is_event_end, Deliver deliver);
 
-  // Every query of what an update changes goes through one of these. Only get_batch has exact instrument states.
+  // Every query of what an update changes goes through one of these. Only has_state makes the states exact.
   [[nodiscard]] const detail::PollBatch& get_position() const noexcept {
     batch_->advance_position();
     return *batch_;
   }
-  [[nodiscard]] const detail::PollBatch& get_batch() const noexcept {
-    batch_->apply_delivered_updates();
-    return *batch_;
+  [[nodiscard]] static bool has_state(detail::PollBatch& batch, std::uint32_t handle) noexcept {
+    batch.apply_delivered_updates();
+    return handle < batch.instrument_count && batch.has_states &&
+           (batch.followed_words == nullptr || (batch.followed_words[handle / 64] >> (handle % 64) & 1U) != 0);
   }
 
-  [[nodiscard]] bool has_state(InstrumentHandle instrument) const noexcept {
-    const std::uint32_t index = instrument.index;
-    return index < get_batch().instrument_count && batch_->has_states &&
-           (batch_->followed_words == nullptr || (batch_->followed_words[index / 64] >> (index % 64) & 1U) != 0);
+  // The batch of the instrument's partition, and its handle there. A handle that was not issued stays out of range.
+  [[nodiscard]] std::pair<detail::PollBatch*, std::uint32_t> locate_instrument(
+      InstrumentHandle instrument) const noexcept {
+    if (partition_index_ == nullptr || instrument.index >= partition_index_->instrument_count) [[likely]]
+      return {batch_, instrument.index};
+    const detail::HandleLocation location = partition_index_->locations[instrument.index];
+    return {partition_index_->batches[location.partition], location.handle};
+  }
+  [[nodiscard]] std::span<const BookLevel> find_book_row(InstrumentHandle instrument,
+                                                         bool must_be_whole) const noexcept {
+    const auto [batch, handle] = locate_instrument(instrument);
+    if (batch->user_values == nullptr || !has_state(*batch, handle)) return {};
+    const std::span row = batch->user_values->get_books().get_row(handle, batch->instruments[handle].state.book_depth);
+    const bool is_whole = !row.empty() && std::bit_cast<detail::BookHeader>(row[0]).missing_level_count == 0;
+    return is_whole || !must_be_whole ? row : std::span<const BookLevel>();
+  }
+  [[nodiscard]] static std::optional<Book> make_book(std::span<const BookLevel> row) noexcept {
+    std::optional<Book> book;
+    if (!row.empty()) detail::load_book(row, book.emplace());
+    return book;
   }
   [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
                                                         std::uint8_t field) const noexcept {
-    if (!has_state(instrument)) return nullptr;
-    const InstrumentState& state = batch_->instruments[instrument.index].state;
+    const auto [batch, handle] = locate_instrument(instrument);
+    if (!has_state(*batch, handle)) return nullptr;
+    const InstrumentState& state = batch->instruments[handle].state;
     const std::uint8_t required = field | detail::kRequiredFields;
-    if ((detail::get_valid_fields(state, batch_->feed_gap) & required) != required) return nullptr;
-    if (batch_->is_in_open_event(state.sequence)) return nullptr;
-    return batch_->clock() <= batch_->fresh_until_ns ? &state : nullptr;
+    if ((detail::get_valid_fields(state, batch->feed_gap) & required) != required) return nullptr;
+    if (batch->is_in_open_event(state.sequence)) return nullptr;
+    return batch->clock() <= batch->fresh_until_ns ? &state : nullptr;
   }
 
+  std::unique_ptr<PartitionProvider> partition_provider_;  // Null if the stream cannot have partitions.
+  // Exactly one of these two is set: the second from when the stream has had several partitions.
   std::unique_ptr<SubscriberCore> core_;
-  detail::PollBatch* batch_;  // Owned by core_.
+  std::unique_ptr<PartitionedSubscriber> partitions_;
+  detail::PollBatch* batch_ = nullptr;                       // Of core_, or of the partition of the latest step.
+  const detail::PartitionIndex* partition_index_ = nullptr;  // Of partitions_.
+  bool is_status_due_ = false;                               // on_partition_status has thrown before on_status.
+  bool reports_next_partition_ = false;
 };
 
 // Subscriber::wait for several subscribers of one thread. Poll each of them afterwards. It spins unless all have
@@ -275,6 +350,10 @@ std::size_t Subscriber::poll(Handler&& handler) {
   }
   if (std::exchange(batch_->is_polling, true)) throw_nested_poll();
   const std::unique_ptr<Subscriber, PollFinisher> finishes_on_exit(this);
+  if constexpr (detail::HandlesPartitionStatus<Handler>) {
+    if (is_status_due_) [[unlikely]]
+      deliver_status(handler, detail::PollStep::kCombinedStatus);
+  }
   std::size_t update_count = 0;
   for (detail::PollStep step = start_poll();; step = advance_poll()) {
     switch (step) {
@@ -295,17 +374,25 @@ std::size_t Subscriber::poll(Handler&& handler) {
       case detail::PollStep::kChange:
         ++update_count;
         if constexpr (detail::HandlesChanges<Handler>) {
+          batch_->change.partition = batch_->partition;
           handler.on_change(std::as_const(batch_->changed_state), std::as_const(batch_->change));
         }
         break;
       case detail::PollStep::kGap:
+        batch_->gap.partition = batch_->partition;
         if constexpr (detail::HandlesGaps<Handler>) handler.on_gap(std::as_const(batch_->gap));
         break;
       case detail::PollStep::kSnapshot:
+        batch_->snapshot.partition = batch_->partition;
         if constexpr (detail::HandlesSnapshots<Handler>) handler.on_snapshot(std::as_const(batch_->snapshot));
         break;
       case detail::PollStep::kStatus:
-        if constexpr (detail::HandlesStatus<Handler>) handler.on_status(Status{batch_->status});
+      case detail::PollStep::kPartitionStatus:
+      case detail::PollStep::kCombinedStatus:
+        deliver_status(handler, step);
+        break;
+      case detail::PollStep::kNextPartition:
+        if constexpr (detail::HandlesNextPartition<Handler>) handler.on_next_partition(batch_->partition);
         break;
       case detail::PollStep::kDone:
         return update_count;
@@ -333,18 +420,20 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
   const bool is_all_valid = batch.is_all_valid && !batch.has_open_event();
   const bool can_validity_change = !is_all_valid && batch.can_validity_change();
   const detail::DeadlineRule deadline_rule = batch.deadline_rule;
-  Delivery delivery{.epoch = batch.epoch, .clock = batch.clock};
+  Delivery delivery{.epoch = batch.epoch, .clock = batch.clock, .partition = batch.partition};
+  const DeliveredUpdate* next_update = batch.translated_updates != nullptr ? batch.translated_updates : begin;
   for (const detail::PendingUpdate& pending : std::span(begin, end)) {
+    const DeliveredUpdate& delivered = *next_update++;
     batch.current_update = &pending;
     delivery.sequence = pending.sequence;
-    delivery.instrument = pending.instrument;
+    delivery.instrument = delivered.instrument;
     delivery.fresh_until_ns = deadline_rule.get_deadline(pending.origin_time_ns);
     delivery.is_event_end = detail::ends_event(pending);
     if (!is_all_valid && (can_validity_change ? batch.is_invalid_after(pending)
                                               : batch.invalid_handles.contains(pending.instrument.index)))
       delivery.fresh_until_ns = kNeverFreshNs;
     deliver_with_event_end(batch, handler, delivery.is_event_end, [&] {
-      if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(pending.update, std::as_const(delivery));
+      if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(delivered.update, std::as_const(delivery));
     });
   }
   return static_cast<std::size_t>(end - begin);
@@ -357,16 +446,18 @@ std::size_t Subscriber::deliver_spans(Handler& handler) {
   const std::span updates(batch.updates.data() + batch.delivered_count, batch.updates.data() + batch.end_update_index);
   for (DeliveredUpdate& update : updates) update.is_event_end = detail::ends_event(update);
   const bool is_uniform = batch.is_all_valid && !batch.has_open_event() && batch.is_real_time;
+  const std::span<const DeliveredUpdate> delivered(
+      batch.translated_updates != nullptr ? batch.translated_updates : updates.data(), updates.size());
   DeliveredUpdate* const end = updates.data() + updates.size();
   for (DeliveredUpdate* begin = updates.data(); begin != end;) {
     DeliveredUpdate* const span_end = is_uniform ? end : std::max(batch.find_uniform_end(begin, end), begin + 1);
     batch.current_update = span_end - 1;
     const bool is_valid = is_uniform || !batch.is_invalid_after(span_end[-1]);
     const std::int64_t origin_time_ns = (batch.is_real_time ? updates.front() : *begin).origin_time_ns;
-    const UpdateSpan span{{begin, span_end},
-                          batch.epoch,
-                          is_valid ? batch.deadline_rule.get_deadline(origin_time_ns) : kNeverFreshNs,
-                          batch.clock};
+    const UpdateSpan span{
+        delivered.subspan(static_cast<std::size_t>(begin - updates.data()), static_cast<std::size_t>(span_end - begin)),
+        batch.epoch, is_valid ? batch.deadline_rule.get_deadline(origin_time_ns) : kNeverFreshNs, batch.clock,
+        batch.partition};
     deliver_with_event_end(batch, handler, span.updates.back().is_event_end, [&] { handler.on_updates(span); });
     begin = span_end;
   }
@@ -375,11 +466,27 @@ std::size_t Subscriber::deliver_spans(Handler& handler) {
 
 template <typename Handler>
 void Subscriber::deliver_past_update(Handler& handler) {
+  batch_->past_delivery.partition = batch_->partition;
   const Delivery& delivery = batch_->past_delivery;
   if constexpr (detail::HandlesUpdates<Handler>) handler.on_update(std::as_const(batch_->past_update), delivery);
   if constexpr (detail::HandlesSpans<Handler>) {
     const DeliveredUpdate update{batch_->past_update, delivery.sequence, 0, delivery.instrument, delivery.is_event_end};
-    handler.on_updates(UpdateSpan{{&update, 1}, delivery.epoch, delivery.fresh_until_ns, delivery.clock});
+    handler.on_updates(
+        UpdateSpan{{&update, 1}, delivery.epoch, delivery.fresh_until_ns, delivery.clock, delivery.partition});
+  }
+}
+
+template <typename Handler>
+void Subscriber::deliver_status(Handler& handler, detail::PollStep step) {
+  if constexpr (detail::HandlesPartitionStatus<Handler>) {
+    is_status_due_ = step == detail::PollStep::kStatus;
+    if (step != detail::PollStep::kCombinedStatus)
+      handler.on_partition_status(std::uint32_t{batch_->partition}, Status{batch_->status});
+    is_status_due_ = false;
+  }
+  if constexpr (detail::HandlesStatus<Handler>) {
+    if (step != detail::PollStep::kPartitionStatus)
+      handler.on_status(Status{partition_index_ == nullptr ? batch_->status : partition_index_->status});
   }
 }
 

@@ -100,6 +100,31 @@ struct TradeSummary {
   std::uint64_t volume;
 };
 
+// A stream's book_depth is at most this.
+inline constexpr std::uint32_t kMaxBookDepth = 20;
+
+// The orders at one price of one side of a book.
+struct BookLevel {
+  Price price;
+  std::uint32_t size;
+  std::uint32_t order_count;  // 0 if the feed does not give it.
+  friend bool operator==(const BookLevel&, const BookLevel&) = default;
+};
+
+// The payload of kBidLevel and kAskLevel: the new values at `price`. A size of 0 removes the level.
+struct LevelUpdate {
+  Price price;
+  std::uint32_t size;
+  alignas(8) std::uint32_t order_count;  // At this offset, it packs as the details of a trade do.
+};
+
+// Empties the book, which then keeps the best `depth` levels of each side. It is fresh again after level_count level
+// updates, so no part of a restatement counts as a book.
+struct BookReset {
+  std::uint32_t depth;  // From 1 to the stream's book_depth.
+  std::uint32_t level_count;
+};
+
 enum class TradingStatus : std::uint8_t { kUnspecified, kPreOpen, kAuction, kTrading, kHalted, kClosed };
 
 // "unspecified", "pre_open", "auction", "trading", "halted" or "closed".
@@ -120,8 +145,18 @@ enum class UpdateKind : std::uint8_t {
   kFeedGap,
   kInvalidation,  // Some fields of one instrument are unknown until the feed restates them.
   kLastTrade,     // Restates the last trade, in `trade`, while the volume is unknown. It is not a new trade.
+  kBidLevel,      // In `level`.
+  kAskLevel,
+  kBookReset,
   kFirstUserKind = 16,
 };
+
+[[nodiscard]] constexpr bool is_level_kind(UpdateKind kind) noexcept {
+  return kind == UpdateKind::kBidLevel || kind == UpdateKind::kAskLevel;
+}
+[[nodiscard]] constexpr bool is_book_kind(UpdateKind kind) noexcept {
+  return kind >= UpdateKind::kBidLevel && kind <= UpdateKind::kBookReset;
+}
 
 // A stream carries up to this many kinds of the firm's own data, as its user_kind_count says. Each instrument's state
 // has the last value of each.
@@ -203,6 +238,8 @@ struct Update {
     Symbol symbol;
     TradeSummary trade_summary;
     FeedGap feed_gap;
+    LevelUpdate level;
+    BookReset book_reset;
     UserPayload user_payload;
     std::uint8_t invalid_fields;  // Bits of InstrumentState::valid_fields.
   };
@@ -251,6 +288,27 @@ static_assert(sizeof(Update) == 40 && std::is_trivially_copyable_v<Update>);
                                             const Trade& trade) noexcept {
   Update update{instrument_id, UpdateKind::kLastTrade, kEndOfEventFlag | kRefreshFlag, 0, last_trade_time_ns};
   update.trade = trade;
+  return update;
+}
+
+[[nodiscard]] inline Update make_bid_level(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                           const BookLevel& level) noexcept {
+  Update update{instrument_id, UpdateKind::kBidLevel, kEndOfEventFlag, 0, source_time_ns};
+  update.payload_words = {static_cast<std::uint64_t>(level.price), level.size, level.order_count};
+  return update;
+}
+
+[[nodiscard]] inline Update make_ask_level(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                           const BookLevel& level) noexcept {
+  Update update = make_bid_level(instrument_id, source_time_ns, level);
+  update.kind = UpdateKind::kAskLevel;
+  return update;
+}
+
+[[nodiscard]] inline Update make_book_reset(std::uint32_t instrument_id, std::int64_t source_time_ns,
+                                            const BookReset& reset) noexcept {
+  Update update{instrument_id, UpdateKind::kBookReset, kEndOfEventFlag, 0, source_time_ns};
+  update.payload_words = {reset.depth | std::uint64_t{reset.level_count} << 32U, 0, 0};
   return update;
 }
 

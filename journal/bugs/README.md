@@ -2,6 +2,7 @@
 
 Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-issues.md) lists the open ones.
 
+- [Adding a large partition makes its reader stale briefly (open)](added-partition-stalls-reader.md)
 - [An addition slowed the replay, and could have a wrong feed position](addition-feed-position.md)
 - [A backtest hung in a forked child](backtest-after-fork.md)
 - [Reading a batch's deadline made a backtest stale](backtest-batch-deadline.md)
@@ -19,6 +20,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [`convert` replaced the second of two parts](convert-replaces-part.md)
 - [A corrupt second line counted as healthy](corrupt-repeat.md)
 - [`furlong up` restarted a daemon that crashed at each start](crash-before-readiness.md)
+- [A crash inside a part's opening keyframe lost updates that the ring still had](crash-in-opening-keyframe.md)
 - [A crashed writer was reported as a silent feed](crashed-writer-cause.md)
 - [Two handlers' losses voided each other's restatements](crossed-losses.md)
 - [A CSV with a long opening started in 1970](csv-long-opening.md)
@@ -46,6 +48,8 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A lasting delay, or one after a quiet period, was fresh](decayed-feed-delay.md)
 - [The default `takeover_timeout` caused takeovers without a fault](default-takeover-timeout.md)
 - [Removals in a callback were judged by the last subscription](deferred-removals.md)
+- [Another instrument's record splits a DBN event (open)](dbn-interleaved-events.md)
+- [A remote site keeps a degraded gateway (partly open)](degraded-link-source.md)
 - [Latency, isolation and failover limits at the design load (open)](design-load-limits.md)
 - [A remedy of `doctor` removed another stream](doctor-remedy-glob.md)
 - [The documented conflating strategy kept its orders](documented-conflating-strategy.md)
@@ -65,20 +69,27 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [One crash of the feed stopped `furlong up`](feed-crash-stops-up.md)
 - [`furlong feed --exit-at-end` never exited after a stale end](feed-stale-end.md)
 - [A `[feed]` table without `source` published synthetic prices](feed-table-without-source.md)
+- [A time range or a replay showed a part of an event](file-splits-event.md)
 - [A session's first event showed in part](first-event-of-a-session.md)
 - [A child of fork crashed in `~Publisher`](forked-child-destructor.md)
 - [A forwarded feed gap applied at its batch's end](forwarded-gap-in-batch.md)
 - [A full arbiter skipped updates that the other line had](full-arbiter.md)
 - [The active publisher's loss was published although the standby had the messages](gap-not-held.md)
+- [A restarted remote gateway takes a snapshot (open)](gateway-restart-snapshot.md)
 - [The feed socket's own coalescing delay was fresh](gro-flush-timeout.md)
 - [A handler that hung before its first call was never restarted](handler-hangs-at-start.md)
 - [Heartbeats evicted updates that a repair needed](heartbeats-evict-repairs.md)
-- [Recovery from heavy loss collapsed on a busy machine](heavy-loss-collapse.md)
+- [Recovery from heavy loss collapsed on a busy machine (partly open)](heavy-loss-collapse.md)
+- [A flood of a receiver's own port starved its live data](flood-starved-live-data.md)
+- [With unicast, heavy loss and one slow host stopped the repairs of all](unicast-repairs-under-heavy-loss.md)
+- [A stalled root delays the repair of a loss that all other servers share (open)](stalled-root-under-loss.md)
+- [A reader of a large table was lapped in each of its snapshots](reader-lapped-in-snapshot.md)
 - [A held feed gap was dropped at an exit, and not served by one of two standbys](held-gap-remainders.md)
 - [A new segment erased a reader's stale periods and totals](history-of-replaced-segment.md)
 - [A hole before a CSV range that opens after a feed gap is hidden](hole-before-invalid-opening.md)
 - [A host that was ahead by a restatement stayed blind in a quiet market](host-ahead-in-quiet-market.md)
-- [A host that is ahead of the standby across a restatement gets a gap (partly open)](host-ahead-of-restatement.md)
+- [A host that is ahead of the standby across a restatement gets a gap](host-ahead-of-restatement.md)
+- [An id that moves to another partition causes feed gaps without a loss (open)](id-moves-between-partitions.md)
 - [Two idle connections blocked the metrics](idle-metrics-connections.md)
 - [A backlog was taken for a step of the source's clock](inferred-clock-step.md)
 - [An empty message stopped every ITCH handler](itch-empty-message.md)
@@ -91,10 +102,11 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A standby that starts from a large snapshot is not ready in a quiet market](large-restatement-readiness.md)
 - [`convert` dropped a last stale period without its message](last-stale-period-unreported.md)
 - [A late first value of a CSV was accepted silently](late-first-csv-value.md)
-- [A takeover's backlog gave a busy reader a `late` gap](late-gap-after-takeover.md)
+- [A takeover's backlog gave a busy reader a `late` gap (partly open)](late-gap-after-takeover.md)
 - [A late report of a loss also invalidates the fields stated since](late-loss-report.md)
 - [Leaked subscribers exhausted the writer's descriptors](leaked-subscribers.md)
 - [A blocked or closed log stopped senders and linked handlers](library-log.md)
+- [`min_link_delay` could apply to a probe within a site](link-delay-within-a-site.md)
 - [A takeover with a long backlog dropped the stream's fields](long-backlog-drops-fields.md)
 - [The event history shortened an outage of over 255 s](long-outage-in-history.md)
 - [A late handler's loss misses the fields that a takeover restated](loss-before-gap.md)
@@ -102,28 +114,31 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A loss or a reset in a quiet market blinded readers](loss-in-quiet-market.md)
 - [A stated loss missed four kinds of restatement](loss-misses-restatement.md)
 - [A host kept a lossy relay in a quiet market](lossy-relay.md)
-- [A takeover lost `reset-feed --clock` (partly open)](lost-clock-reset.md)
+- [A takeover lost `reset-feed --clock`](lost-clock-reset.md)
 - [A loss of the active handler left the standby unready](lost-update-makes-standby-differ.md)
 - [Critical alerts fired after the close](market-close.md)
 - [A change of max_age discarded each segment](max-age-change.md)
 - [A merge of 1,500 files failed](merge-descriptor-limit.md)
+- [A merged book stayed valid after a loss](merged-book-loses-invalidation.md)
 - [Updates between two feed gaps were discarded](merged-feed-gaps.md)
-- [One misnumbered datagram blinded readers](misnumbered-datagram.md)
+- [One misnumbered datagram blinded readers (partly open)](misnumbered-datagram.md)
 - [A host that missed several late messages delivered updates under a later epoch](missed-own-continuations.md)
 - [A symbol that moved during a standby's feed gap invalidated its table](moved-symbol-differs.md)
-- [A host on a narrow link, or under a low budget, stayed blind](narrow-link-snapshot.md)
+- [A loss on a nearly full feed path delays updates by several times its duration (open)](narrow-feed-path.md)
+- [A host on a narrow link, or under a low budget, stayed blind (partly open)](narrow-link-snapshot.md)
 - [A preempted writer was made to compare its whole table](needless-repair.md)
 - [A standby lost its proof of equal ids without a cause](needless-unverified-standby.md)
 - [Heartbeats did not apply a restatement at the start of the next session](next-session-heartbeats.md)
-- [A loss in the next session ended with its handler (partly open)](next-session-loss-in-one-process.md)
+- [A loss in the next session ended with its handler](next-session-loss-in-one-process.md)
 - [A past reset made a new publisher refuse its first messages](old-reset-refuses-opening.md)
-- [A wrong wall clock made an earlier reset look new (partly open)](old-reset-under-wrong-clock.md)
+- [A wrong wall clock made an earlier reset look new](old-reset-under-wrong-clock.md)
 - [Needless takeovers in a quiet market over unicast](quiet-unicast-takeovers.md)
 - [Three simulation seeds missed a rule of liveness](liveness-seeds.md)
-- [41 of 100,200 simulation seeds have a violation](open-sweep-seeds.md)
+- [41 of 100,200 simulation seeds have a violation (open)](open-sweep-seeds.md)
 - [Simulation seeds that fail](open-simulation-seeds.md)
 - [Two misnumbered heartbeats became a jump in an empty session](outlier-heartbeats-in-empty-session.md)
 - [A restart on an idle gigabit link cost a gap](overrun-snapshot.md)
+- [A resumed host made every unicast reader stale](overtaken-receipts.md)
 - [`record --overwrite` kept parts that it cannot decompress](overwrite-keeps-unreadable-parts.md)
 - [A refreshed quote with the handler's own clock blocks an unsequenced standby that starts later](own-clock-in-table-blocks-takeover.md)
 - [One CSV for each part hid the recorder's downtime](part-csvs-hide-downtime.md)
@@ -137,6 +152,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Time, or a lead of the source's clock, hid a delay](probed-feed-delay.md)
 - [Python aborted at exit in `repr`](python-exit-in-repr.md)
 - [Python's `wait` ignored work](python-wait-ignores-work.md)
+- [A restarted standby hung in its symbol check](quadratic-symbol-check.md)
 - [A failover in a quiet market needed two heartbeats](quiet-market-failover.md)
 - [A range of overlapping recordings dropped one of them](range-hides-overlap.md)
 - [A later CSV range of other symbols is a gap](range-of-other-symbols.md)
@@ -150,6 +166,8 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A stopped recorder dropped its backlog](recorder-stop-drops-backlog.md)
 - [The recorder wrote its whole table for each rename](recorder-table-for-each-rename.md)
 - [Misses of the recovery and failover deadlines in audits](recovery-deadline-misses.md)
+- [A recovery server served the segment of a former partition rule](recovery-serves-former-rule.md)
+- [A refresh ended an event that had an invalid update](refresh-after-invalid-update.md)
 - [A refresh burst overflowed the send buffer](refresh-burst.md)
 - [Symbol moves multiplied the refresh](refresh-grows.md)
 - [A refresh inside a replayed message ended its event](refresh-inside-replayed-message.md)
@@ -172,9 +190,9 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A reset made a late feed fresh](reset-forgets-feed-delay.md)
 - [A reset kept the best delay of a future feed time](reset-keeps-future-time.md)
 - [A publisher that restarted after a step of the wall clock was stale](restart-after-clock-step.md)
-- [A restarted publisher forgot the feed's best delay (partly open)](restart-forgets-best-delay.md)
+- [A restarted publisher forgot the feed's best delay](restart-forgets-best-delay.md)
 - [A restarted file or generator publisher took fresh values back](restarted-replay.md)
-- [A restarted standby kept its restatement in a quiet market (partly open)](restarted-standby-restatement.md)
+- [A restarted standby kept its restatement in a quiet market](restarted-standby-restatement.md)
 - [The change of a restated instrument lacked kinds](restated-change-kinds.md)
 - [A feed gap inside a restatement invalidated one id](restated-feed-gap.md)
 - [A standby continued a stream whose restatement had changed the ids](restated-other-ids.md)
@@ -182,9 +200,11 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [The wrong restated updates were dropped](restatement-filter.md)
 - [A standby's restatement undid a later stated loss](restatement-undoes-loss.md)
 - [An instrument that was removed and added again got no snapshot](resubscription.md)
+- [A restart across a change of the boundaries lost updates silently](resume-across-rule-change.md)
 - [A poll after an exception did not report an expiry](resumed-poll-omits-expiry.md)
 - [A handler that rewinds displaces a stream that lacks nothing](rewind-displaces-valid-stream.md)
 - [A size that `%g` had rounded was accepted](rounded-csv-size.md)
+- [An invalid kind from 240 on invalidated other instruments](routed-marker-kind.md)
 - [A second failure among three publishers lost updates](second-publisher-failure.md)
 - [A step forward of the sender's clock hid its backlog](sender-clock-step.md)
 - [A sender's feed gap needed a later update](sender-gap-without-update.md)
@@ -196,12 +216,13 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A Python batch that was not fresh was lost silently](skipped-python-batch.md)
 - [A slow line's heartbeats made the feed late](slow-line-heartbeats.md)
 - [The refresh cycle was slow with few calls](slow-refresh-cycle.md)
-- [After a partition, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-after-partition.md)
+- [After a partition, a slow unsequenced standby takes prices back](slow-standby-after-partition.md)
 - [A slow unsequenced standby takes back what follows the stream's last market event](slow-standby-after-refresh.md)
 - [A slow unsequenced standby takes a price back after the active handler restarted](slow-standby-after-restart.md)
 - [A slow unsequenced standby that has seen no market event takes back a refreshed value](slow-standby-before-first-event.md)
 - [A slow unsequenced standby that restarts after its takeover takes prices back](slow-standby-restarts.md)
-- [Without source times, a slow unsequenced standby takes prices back (open above 2 s)](slow-standby-without-source-times.md)
+- [Without source times, a slow unsequenced standby takes prices back](slow-standby-without-source-times.md)
+- [A standby does not copy a snapshot at the sequence of its own loss (open)](snapshot-at-stated-loss.md)
 - [A host repeated a snapshot that it could not continue](snapshot-before-refused-hole.md)
 - [A snapshot inside a message made an identical standby differ](snapshot-inside-message.md)
 - [Timestamp jitter at a snapshot start was a conflict](snapshot-start-jitter.md)
@@ -210,7 +231,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [The only publisher of an unsequenced feed restarted without a feed gap](sole-unsequenced-restart.md)
 - [A correction of the source's clock blinds readers](source-clock-correction.md)
 - [With source-specific groups, a new publisher or recovery host needed restarts](source-specific-reload.md)
-- [A step of the source's clock hid a lasting delay (partly open)](source-step-during-delay.md)
+- [A step of the source's clock hid a lasting delay](source-step-during-delay.md)
 - [Sparse heartbeats caused a takeover although every host was fresh](sparse-heartbeat-takeover.md)
 - [A CSV that was split inside one time lost rows](split-csv.md)
 - [A stopped receiver made the only publisher wait as a standby](stale-heard-flag.md)
@@ -231,10 +252,11 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A strategy stayed out of the market after a change of symbol](symbol-change-without-status.md)
 - [Each move of a symbol scanned the reader's table](symbol-moves-scan-table.md)
 - [A standby that was one message ahead replaced a repaired stream](tables-at-different-positions.md)
-- [A refresh after a loss left an unsequenced standby without prices (partly open)](tail-blocks-next-day.md)
+- [A refresh after a loss left an unsequenced standby without prices](tail-blocks-next-day.md)
 - [`tail` hid a change that a refresh made](tail-hides-restated-change.md)
 - [`tail` printed an invalid volume as fresh](tail-invalid-fields.md)
 - [A standby took over for fields that the stream already had](takeover-on-old-comparison.md)
+- [The publishers exchanged roles while 250 hosts came and went](takeovers-with-250-hosts.md)
 - [Python reported no expiry after a read that timed out](timed-out-read-omits-expiry.md)
 - [An old feed mark passed for a reused session start](trailing-feed-mark.md)
 - [A CSV that was cut inside its last number was read as valid](truncated-csv.md)
@@ -242,7 +264,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A wrong session together with a clock step needs two commands](two-reset-commands.md)
 - [Datagrams were not authenticated](unauthenticated-datagrams.md)
 - [A standby with other ids continued the stream](unchecked-ids.md)
-- [A stated loss vanishes if no other publisher hears of it (open)](unannounced-stated-loss.md)
+- [A stated loss vanishes if no other publisher hears of it](unannounced-stated-loss.md)
 - [A snapshot hid a standby's differing update](uncompared-update.md)
 - [The rule for unfollowed epochs ended too early, and reclaimed too much](unfollowed-epoch-remainders.md)
 - [An epoch that no host followed displaced the healthy publisher](unfollowed-epoch.md)
@@ -266,5 +288,5 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A change of symbol left a reader with older prices stale](withheld-live-after-symbol-change.md)
 - [The segment's checksums made saturated hosts blind (partly fixed)](writer-cost.md)
 - [Checks that became lighter or looser](../loosened-checks.md)
-- [Three tests that failed under load](../intermittent-tests.md)
+- [Tests that failed intermittently](../intermittent-tests.md)
 - [What the fixes since 0.3.0 cost](../cost-of-fixes.md)

@@ -73,3 +73,10 @@ New seeds, one run each. The soak shared the machine with other tests, on 8 core
 | 4103 | `peak`, UDP feed | 45 | 2,951M | 292 ms | `unfaulted_reader_blind` (3) |
 | 4105 | `peak`, linked | 45 | 2,996M | 306 ms | `unfaulted_reader_blind` (2) |
 | 4104 | `peak`, `linked unbatched`, with crashes, handovers and rolling restarts | 45 | 3,058M | 1,476 ms | `publisher_roles` (7), `failover_deadline` (4), `unfaulted_reader_blind` (9), `update_lost` (2) |
+
+**On separate machines.** Power losses at the start of a burst of 600 ms took 1.3 to 1.9 s, and two of three cost every reader a gap. [The time tables](../time-tables.md#after-the-send-window-repeated-statuses-and-cheaper-readers) have the runs. No test on one machine reproduces that.
+
+## After the exit signal
+
+[Crashes at the peak](../crashes-at-the-peak.md) has the time tables, the fixes and what remains. One cause of a standby that stayed not ready was [a fault of logic](quadratic-symbol-check.md) after all.
+The audit's `peak` profile, which the expected-failure test runs, was not repeated with those changes.

@@ -14,7 +14,8 @@
 **Fix.** Admission, the feed mark and the refresh cycle lost their detection. A zeroed C update has no flag, and such programs exist, so the C API ends an event with each message until the
 program's first end flag, of any kind of update. A definition precedes every quote, so that is normally its first call.
 
-**What remains.** A C program whose first event spans several calls, before any end flag, has not opted in during that event, and readers get it as in 0.3. That is open (`StreamTest.FirstEventSpansCallsWithoutAnEarlierEndFlag`). A C++ program that builds updates without the
-`make_` functions, or another sender of the live feed, must set the flag; otherwise its readers are stale, and `describe_staleness()` names the open event.
+**Second fix.** That still guessed for a C program's first event, and a C++ program without flags became stale with no error. Now flags are literal in both languages, unless the program calls `set_event_ends(kEachMessage)`.
+No compiler sees a missing flag. So until a program has declared either way, or has ended a market event, a call that leaves an event open returns an error and logs the remedy. Its updates are published, since a refusal would cost a correct program a feed gap.
+A default of `kEndOfEventFlag` in `Update` was rejected: it silently splits the events of a program that only ever adds the flag.
 
-**Test.** `EventFlag.FirstEventOfAFeedWithFlagsSpansMessages` failed before. The simulation's `long_events` no longer keeps a flag on the first quote of each item. `StreamTest.EventsSpanCallsFromTheFirstEndFlagOfAnyKind` covers C.
+**Test.** `EventFlag.FirstEventOfAFeedWithFlagsSpansMessages` failed before. The simulation's `long_events` no longer keeps a flag on the first quote of each item. `StreamTest.FirstEventSpansCallsWithoutAnEarlierEndFlag` and its neighbours cover C.

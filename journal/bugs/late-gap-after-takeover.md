@@ -40,3 +40,5 @@ update and P5's 500 ms; the first two tests each need the opposite choice to a t
 That was not built, because a query in `on_update` would then see a later state than its update while the status is live. A program chooses with `replay_until_lapped`, `max_lag_ns` or `conflate`.
 
 The reader of `cluster/k6_failover_gives_unfaulted_reader_a_late_gap.py` is 70% busy, which is at this limit. The script had the gap in 6 of 11 runs at d20f522b, and in 3 of 6 at 81d5521. Its control passes.
+
+A process that exits beside a running recovery server now [causes no backlog](../crashes-at-the-peak.md). The open tests crash a whole host or restart a receiver, so they still hold.

@@ -40,7 +40,8 @@ recovered with rings of 65 and 500 ms, but not of 8 ms.
 | `NarrowLinkWithRedundantCopies.RecoversWithinASecondIfTheyExceedIt` | One link with a queue of 0.2 ms carries twice the stream, but not two copies. Its host was live after 1.8 s, when they had ended | The sender has no evidence but that host's outage, which must not end the copies for all, and that queue is too short for a congestion report |
 | `SlowerPathWithSmallWindow.DoesNotKeepALossyHostBlind` | 10% loss on a path that has become 5 ms slower looks like congestion, so with rings of 4 ms the snapshot proceeds at a few datagrams for each round trip. The host is never live in a second; if the path always had that delay, it is live for 60% of it | Taking the delay as the path's new minimum would also hide a standing queue, which pacing exists for |
 
-No fix was built for these.
+No fix was built for these. With unicast, a host at 20% loss whose path has become 8 ms slower does not catch up either. Resetting the minimum once the window has stayed small for 200 ms was considered:
+a link of 1.02 times the stream with a full queue looks the same.
 
 **Tests.** `NarrowLinkWithSmallWindow`, `NarrowLinksOfMostHosts`, `RedundancyPolicyTest.EndsTheCopies*`, `LowBudgetWithSmallWindow`, and `ContinuedSnapshot` for moved symbols, new ids, feed gaps and user-defined kinds.
 With real processes, 8,000 instruments, 500,000 updates/s, a window of 16,384 and 100 kB/s, the new host was live after 4.5 to 5.5 s in five runs, and after

@@ -1,6 +1,6 @@
 # A handler that rewinds displaces a stream that lacks nothing
 
-**Open.** `FeedCoverage` ranks a table without a gap above any other. So a handler that starts by a rewind takes over from an active one whose snapshot or refresh
+`FeedCoverage` ranks a table without a gap above any other. So a handler that starts by a rewind takes over from an active one whose snapshot or refresh
 has made every field valid. Every reader gets a gap, and misses the updates of that moment. No value is wrong.
 
 The audit with `linked rewind` reports it as `update_lost`, if a feed gap and a snapshot precede a restart that rewinds. Its handler chooses that at random.
@@ -28,7 +28,13 @@ It was designed, and not built. A table's feed gap mark decides whether a later 
 | A sequenced record clears it | Every host that is ahead has another update at that sequence, and takes the snapshot that this was to avoid. Only a handover has no such host |
 | The mark stays, the epoch takes the better coverage, and its publisher flags each later definition as a new listing | It is safe, since a host that is ahead sees the flag differ. It changes `EpochStart`, the epoch record, `apply_fields`, the comparison of two feeds and the recorder |
 
-The third is the one to build.
+The third is not enough either. A table from a snapshot also lacks the former symbols, and the statuses that preceded a definition. A publisher that copied it would flag a moved symbol as a new listing, with a valid volume of 0.
 
-**Test:** `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`. `test_promises_hold` of `tests/audit/test_mistakes.py` reports an expected failure if its
-only violations are `epoch_change` gaps after the end of a fault, when the handler restarts. Remove that mark with the fix.
+## Fix
+
+A standby without a gap copies the stream's table, as any other does, if that has each of its valid fields and the session's messages have had a trade summary. Nothing claims a better coverage than it has, so no value can be wrong.
+What it gives up is the default volume of a later listing. A feed with trade summaries states that itself, by its refresh or with the listing, as it must after any gap. A feed without them is still replaced, which is the case of the table above.
+
+Deferring the takeover until a listing needs it was rejected: readers would get the gap at a random time of the day, instead of at the operator's restart.
+
+**Tests:** `RewindAfterASnapshot.*` and `test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid`. `test_promises_hold` of `tests/audit/test_mistakes.py` has no mark any more.

@@ -35,6 +35,9 @@ class UpdateKind(IntEnum):
     TRADE_SUMMARY = 5
     INVALIDATION = 7
     LAST_TRADE = 8
+    BID_LEVEL = 9
+    ASK_LEVEL = 10
+    BOOK_RESET = 11
     USER_0 = 16
     USER_1 = 17
     USER_2 = 18
@@ -80,6 +83,7 @@ class ValidField(IntFlag):
     QUOTE = 4
     TRADE = 8
     VOLUME = 16
+    BOOK = 32
     USER_VALUES = 128
 
 
@@ -88,6 +92,16 @@ class Epoch(NamedTuple):
 
     counter: int
     incarnation: int
+
+
+class PartitionState(NamedTuple):
+    """Each partition of a stream has its own epochs, sequences and freshness."""
+
+    is_subscribed: bool
+    status: Status
+    epoch: Epoch
+    sequence: int
+    fresh_until_ns: int
 
 
 class Quote(NamedTuple):
@@ -112,6 +126,31 @@ class TradeDetails(NamedTuple):
     conditions: int
     aggressor_side: Side
     venue: int
+
+
+class BookLevel(NamedTuple):
+    """order_count is 0 if the feed does not give it. In an update, a size of 0 removes the level."""
+
+    price: int
+    size: int
+    order_count: int
+
+
+class Book(NamedTuple):
+    """Each side has up to `depth` levels, the best first. missing_level_count is always 0 in a fresh book."""
+
+    source_time_ns: int
+    depth: int
+    bids: tuple[BookLevel, ...]
+    asks: tuple[BookLevel, ...]
+    missing_level_count: int
+
+
+class BookReset(NamedTuple):
+    """Empties the book, which is fresh again after level_count level updates."""
+
+    depth: int
+    level_count: int
 
 
 class UserValue(NamedTuple):
@@ -144,6 +183,7 @@ class Gap:
     first_sequence: int
     last_sequence: int | None
     missing_feed_sequences: range  # Empty unless cause is FEED_GAP.
+    partition: int = 0
 
 
 @dataclass(frozen=True)
@@ -156,3 +196,4 @@ class Snapshot:
     next_feed_sequence: int
     changed_instruments: list[int]
     is_inside_event: bool = False
+    partition: int = 0

@@ -50,16 +50,19 @@ SubscriberOptions make_subscriber_options(const Texts& symbols, std::int64_t max
           .conflate = conflate};
 }
 
-std::unique_ptr<PythonBacktest> create_backtest(const Paths& paths, const Texts& symbols, std::int64_t max_age_ns,
-                                                const Texts& prefixes, bool starts_empty, bool conflate,
-                                                std::optional<std::int64_t> begin_time_ns,
-                                                std::optional<std::int64_t> end_time_ns, std::int64_t poll_interval_ns,
-                                                std::uint32_t max_instruments, double size_scale,
-                                                const std::string& csv_symbol, bool keep_row_order) {
+std::unique_ptr<PythonBacktest> create_backtest(
+    const Paths& paths, const Texts& symbols, std::int64_t max_age_ns, const Texts& prefixes, bool starts_empty,
+    bool conflate, std::optional<std::int64_t> begin_time_ns, std::optional<std::int64_t> end_time_ns,
+    std::int64_t poll_interval_ns, std::uint32_t max_instruments, double size_scale, const std::string& csv_symbol,
+    bool keep_row_order, std::uint32_t book_depth, std::uint32_t partition_count, const Texts& partition_boundaries) {
   BacktestOptions options{.begin_time_ns = begin_time_ns,
                           .end_time_ns = end_time_ns,
                           .poll_interval_ns = poll_interval_ns,
-                          .max_instruments = max_instruments};
+                          .max_instruments = max_instruments,
+                          .book_depth = book_depth};
+  options.partition_count = partition_count;
+  for (const py::str& boundary : partition_boundaries.value_or(std::vector<py::str>()))
+    options.partition_boundaries.push_back(encode_text(boundary));
   options.csv = {size_scale, csv_symbol, keep_row_order};
   if (paths.index() == 0) {
     options.paths = {std::get<0>(paths)};
@@ -77,15 +80,28 @@ std::unique_ptr<PythonScript> create_script(const Texts& symbols, std::int64_t m
 }
 
 std::size_t run_to_end(PythonBacktest& self, py::object on_update, py::object on_gap, py::object on_snapshot,
-                       py::object on_status, py::object on_change, py::object on_event_end) {
-  const Callbacks callbacks{std::move(on_update), std::move(on_gap),    std::move(on_snapshot),
-                            std::move(on_status), std::move(on_change), std::move(on_event_end)};
+                       py::object on_status, py::object on_change, py::object on_event_end,
+                       py::object on_partition_status) {
+  const Callbacks callbacks{std::move(on_update),          std::move(on_gap),    std::move(on_snapshot),
+                            std::move(on_status),          std::move(on_change), std::move(on_event_end),
+                            std::move(on_partition_status)};
   std::size_t update_count = 0;
   while (self.get_backtest().advance_clock()) {
     update_count += self.get_subscriber().poll(callbacks);
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
   }
   return update_count;
+}
+
+using Levels = std::vector<std::tuple<Price, std::uint32_t, std::uint32_t>>;
+
+void add_book(const PythonScript& self, const py::str& symbol, const Levels& bids, const Levels& asks) {
+  const auto convert_levels = [](const Levels& levels) {
+    std::vector<BookLevel> result;
+    for (const auto& [price, size, order_count] : levels) result.push_back({price, size, order_count});
+    return result;
+  };
+  self.get_script().add_book(encode_text(symbol), convert_levels(bids), convert_levels(asks));
 }
 
 void declare_script(py::module_& module) {
@@ -114,6 +130,7 @@ void declare_script(py::module_& module) {
             self.get_script().add_status(encode_text(symbol), TradingStatus{status});
           },
           "symbol"_a, "status"_a)
+      .def("add_book", &add_book, "symbol"_a, "bids"_a, "asks"_a, "Each level is (price, size, order_count).")
       .def(
           "add_user_update",
           [](const PythonScript& self, const py::str& symbol, std::uint32_t kind_index, const py::bytes& payload) {
@@ -146,7 +163,8 @@ void declare_backtest(py::module_& module) {
            "prefixes"_a = py::none(), "starts_empty"_a = false, "conflate"_a = false, "begin_time_ns"_a = py::none(),
            "end_time_ns"_a = py::none(), "poll_interval_ns"_a = 0,
            "max_instruments"_a = BacktestOptions().max_instruments, "size_scale"_a = 1.0, "csv_symbol"_a = "",
-           "keep_row_order"_a = false)
+           "keep_row_order"_a = false, "book_depth"_a = 0, "partition_count"_a = 0,
+           "partition_boundaries"_a = py::none())
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](PythonBacktest& self, const py::args&) { self.get_subscriber().close(); })
       .def("close", [](PythonBacktest& self) { self.get_subscriber().close(); })
@@ -156,10 +174,10 @@ void declare_backtest(py::module_& module) {
           [](const PythonBacktest& self, std::optional<std::int64_t> timeout_ns) {
             return timeout_ns ? self.get_backtest().advance_clock(*timeout_ns) : self.get_backtest().advance_clock();
           },
-          "timeout_ns"_a = py::none(), "Takes the place of Subscriber.wait. False once everything has been delivered.")
+          "timeout_ns"_a = py::none(), "Replaces Subscriber.wait. False once everything has been delivered.")
       .def("run_to_end", &run_to_end, py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(),
            "on_snapshot"_a = py::none(), "on_status"_a = py::none(), "on_change"_a = py::none(),
-           "on_event_end"_a = py::none(),
+           "on_event_end"_a = py::none(), "on_partition_status"_a = py::none(),
            "Polls until everything has been delivered, and returns the number of updates.");
   declare_script(module);
 }

@@ -17,14 +17,16 @@ namespace furlong::python {
 // What the subscriber needs to know of a batch that the program has found expired, however long it kept the batch.
 struct BatchExpiry {
   std::vector<InstrumentHandle> changed_instruments;
-  bool ends_with_feed_gap = false;
+  // A bit for each partition with rows, except after a feed gap. That has already told the program that the partition's
+  // prices are invalid, and the status stays live.
+  std::uint64_t partitions = 0;
   bool has_expired = false;
   // The result of get_fresh_until_ns, which the program can compare with the clock until its next read.
   std::int64_t queried_deadline_ns = std::numeric_limits<std::int64_t>::max();
 };
 using ExpiredBatches = std::vector<std::shared_ptr<BatchExpiry>>;
 
-// Updates or changes of one epoch, and the event that followed them, if any.
+// Updates or changes of one epoch of each partition, and the event that followed them, if any.
 template <typename Row>
 class Batch {
  public:
@@ -33,19 +35,26 @@ class Batch {
         std::shared_ptr<ExpiredBatches> expired_batches)
       : rows_(make_array(handler.rows)),
         epoch_(handler.epoch),
+        epochs_(handler.epochs),
         event_(std::move(handler.event)),
         has_valid_rows_(handler.rows.size() > handler.invalid_row_indexes.size()),
-        fresh_until_ns_(has_valid_rows_ && !handler.gap_cause ? handler.fresh_until_ns : kNeverFreshNs),
+        fresh_until_ns_(has_valid_rows_ && !(handler.gap && handler.find_epoch(handler.gap->partition))
+                            ? handler.fresh_until_ns
+                            : kNeverFreshNs),
         clock_(handler.clock),
         expiry_(std::move(expiry)),
         expired_batches_(std::move(expired_batches)) {
-    expiry_->ends_with_feed_gap = handler.gap_cause == GapCause::kFeedGap;
+    for (const auto& [partition, epoch] : epochs_) {
+      const bool has_feed_gap =
+          handler.gap && handler.gap->cause == GapCause::kFeedGap && handler.gap->partition == partition;
+      if (!has_feed_gap) expiry_->partitions |= std::uint64_t{1} << partition;
+    }
     if constexpr (std::is_same_v<Row, ChangeRow>) {
       expiry_->changed_instruments.reserve(handler.rows.size());
       for (const Row& row : handler.rows) expiry_->changed_instruments.push_back({row.instrument});
     }
     if (fresh_until_ns_ == kNeverFreshNs) return;
-    // is_fresh vouches for every value in the rows.
+    // is_fresh covers every value in the rows.
     masked_rows_.reserve(handler.invalid_row_indexes.size());
     for (const std::uint32_t index : handler.invalid_row_indexes) {
       masked_rows_.emplace_back(index, handler.rows[index]);
@@ -61,6 +70,11 @@ class Batch {
     return rows;
   }
   [[nodiscard]] py::object get_epoch() const { return to_python(epoch_); }
+  [[nodiscard]] py::dict get_epochs() const {
+    py::dict epochs;
+    for (const auto& [partition, epoch] : epochs_) epochs[py::int_(partition)] = to_python(epoch);
+    return epochs;
+  }
   [[nodiscard]] py::object get_event() const { return event_; }
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
     if (has_valid_rows_) expiry_->queried_deadline_ns = fresh_until_ns_;
@@ -84,6 +98,7 @@ class Batch {
   py::array_t<Row> rows_;
   std::vector<std::pair<std::uint32_t, Row>> masked_rows_;  // Each one's index, and its content before mask_row.
   Epoch epoch_;
+  std::vector<std::pair<std::uint32_t, Epoch>> epochs_;
   py::object event_;
   bool has_valid_rows_;
   std::int64_t fresh_until_ns_;

@@ -5,6 +5,7 @@
 #include <exception>
 #include <limits>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "batch_rows.hpp"
@@ -20,14 +21,18 @@ struct BatchComplete : std::exception {};
 // Collects the rows of one batch.
 template <typename Row>
 struct BatchHandler {
+  static constexpr std::uint32_t kNoPartition = UINT32_MAX;
+
   const Subscriber& subscriber;
   std::vector<Row>& rows;
   std::size_t max_count;
   bool& is_live_unreported;
-  Epoch epoch;
+  Epoch epoch;  // These two are of the last row.
+  std::uint32_t partition = kNoPartition;
+  std::vector<std::pair<std::uint32_t, Epoch>> epochs;                     // Of each partition that has rows.
   std::int64_t fresh_until_ns = std::numeric_limits<std::int64_t>::max();  // The minimum over the valid rows.
   std::vector<std::uint32_t> invalid_row_indexes;  // Without a valid definition and status, or of an open feed event.
-  std::optional<GapCause> gap_cause;
+  std::optional<Gap> gap;
   py::object event = py::none();
   ClockFunction clock = &get_time_ns;
 
@@ -44,16 +49,29 @@ struct BatchHandler {
   void finish_row(const Delivery& delivery) {
     epoch = delivery.epoch;
     clock = delivery.clock;
-    if (delivery.fresh_until_ns == kNeverFreshNs && subscriber.get_fresh_until_ns() != kNeverFreshNs) [[unlikely]] {
+    if (std::exchange(partition, delivery.partition) != delivery.partition && !find_epoch(partition)) [[unlikely]]
+      epochs.emplace_back(partition, epoch);
+    if (delivery.fresh_until_ns == kNeverFreshNs && can_partition_be_fresh()) [[unlikely]] {
       invalid_row_indexes.push_back(static_cast<std::uint32_t>(rows.size() - 1));
     } else {
       fresh_until_ns = std::min(fresh_until_ns, delivery.fresh_until_ns);
     }
     if (rows.size() == max_count) throw BatchComplete();
   }
-  void on_gap(const Gap& gap) {
-    gap_cause = gap.cause;
-    complete_batch(gap);
+  // Only fresh partitions share a batch, so that a late one does not keep the others' rows from being fresh. An
+  // instrument's second change can come only in its partition's next turn.
+  void on_next_partition(std::uint32_t next_partition) const {
+    if (rows.empty()) return;
+    const std::optional<Epoch> row_epoch = find_epoch(next_partition);
+    if (row_epoch && std::is_same_v<Row, ChangeRow>) throw BatchComplete();
+    const PartitionState state = subscriber.get_partition_state(next_partition);
+    const bool is_fresh = state.status == Status::kLive && clock() <= fresh_until_ns;
+    const bool is_alone = row_epoch && epochs.size() == 1;
+    if ((!is_fresh && !is_alone) || row_epoch.value_or(state.epoch) != state.epoch) throw BatchComplete();
+  }
+  void on_gap(const Gap& final_gap) {
+    gap = final_gap;
+    complete_batch(final_gap);
   }
   void on_snapshot(const Snapshot& snapshot) { complete_batch(snapshot); }
   // A subscriber that is catching up becomes live at a lag of max_age. Returning to Python at that point would make it
@@ -63,6 +81,15 @@ struct BatchHandler {
     if (!is_live_unreported) complete_batch(status);
   }
 
+  [[nodiscard]] std::optional<Epoch> find_epoch(std::uint32_t row_partition) const noexcept {
+    const auto found = std::ranges::find(epochs, row_partition, &std::pair<std::uint32_t, Epoch>::first);
+    return found != epochs.end() ? std::optional(found->second) : std::nullopt;
+  }
+  [[nodiscard]] bool can_partition_be_fresh() const noexcept {
+    return (subscriber.get_partition_count() == 1
+                ? subscriber.get_fresh_until_ns()
+                : subscriber.get_partition_state(partition).fresh_until_ns) != kNeverFreshNs;
+  }
   template <typename Event>
   void complete_batch(const Event& final_event) {
     event = to_python(final_event);

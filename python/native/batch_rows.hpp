@@ -27,7 +27,8 @@ struct UpdateRow {
   std::uint64_t volume;
   std::uint16_t conditions;
   std::uint16_t venue;
-  std::uint16_t aggressor_side;
+  std::uint8_t aggressor_side;
+  std::uint8_t partition;
   std::uint16_t invalid_fields;
   std::array<std::uint8_t, sizeof(UserPayload)> user_payload;
 };
@@ -42,7 +43,8 @@ struct ChangeRow {
   std::uint32_t instrument;
   bool includes_snapshot;
   std::uint8_t valid_fields;
-  std::uint16_t status;
+  std::uint8_t status;
+  std::uint8_t partition;
   Price bid_price;
   Price ask_price;
   std::uint32_t bid_size;
@@ -62,6 +64,7 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
   row.instrument = delivery.instrument.index;
   row.kind = static_cast<std::uint8_t>(update.kind);
   row.flags = update.flags;
+  row.partition = static_cast<std::uint8_t>(delivery.partition);
   row.is_event_end = delivery.is_event_end;
   if (update.kind == UpdateKind::kQuote) {
     row.bid_price = update.quote.bid_price;
@@ -73,7 +76,7 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
     row.size = update.trade.size;
     row.conditions = update.trade_report.details.conditions;
     row.venue = update.trade_report.details.venue;
-    row.aggressor_side = static_cast<std::uint16_t>(update.trade_report.details.aggressor_side);
+    row.aggressor_side = static_cast<std::uint8_t>(update.trade_report.details.aggressor_side);
   } else if (update.kind == UpdateKind::kInvalidation) {
     row.invalid_fields = update.invalid_fields;
   } else if (update.kind == UpdateKind::kStatus) {
@@ -82,6 +85,13 @@ inline void fill_row(const Update& update, const Delivery& delivery, UpdateRow& 
     row.price = update.trade_summary.last_trade.price;
     row.size = update.trade_summary.last_trade.size;
     row.volume = update.trade_summary.volume;
+  } else if (is_level_kind(update.kind)) {
+    row.price = update.level.price;
+    row.size = update.level.size;
+    row.volume = update.level.order_count;
+  } else if (update.kind == UpdateKind::kBookReset) {
+    row.size = update.book_reset.depth;
+    row.volume = update.book_reset.level_count;
   } else if (is_user_kind(update.kind)) {
     row.user_payload = std::bit_cast<decltype(row.user_payload)>(update.user_payload);
   }
@@ -96,7 +106,8 @@ inline void fill_row(const InstrumentState& state, const Change& change, ChangeR
          .instrument = change.instrument.index,
          .includes_snapshot = change.includes_snapshot,
          .valid_fields = state.valid_fields,
-         .status = static_cast<std::uint16_t>(state.status),
+         .status = static_cast<std::uint8_t>(state.status),
+         .partition = static_cast<std::uint8_t>(change.partition),
          .bid_price = state.quote.bid_price,
          .ask_price = state.quote.ask_price,
          .bid_size = state.quote.bid_size,
@@ -115,6 +126,7 @@ inline void mask_row(UpdateRow& row) noexcept {
   std::uint16_t invalid_fields = kTradeValid | kVolumeValid;
   if (kind == UpdateKind::kQuote) invalid_fields = kQuoteValid;
   if (kind == UpdateKind::kStatus) invalid_fields = kStatusValid;
+  if (is_book_kind(kind)) invalid_fields = kBookValid;
   if (is_user_kind(kind)) invalid_fields = kUserValuesValid;
   row = {.sequence = row.sequence,
          .fresh_until_ns = row.fresh_until_ns,
@@ -123,11 +135,12 @@ inline void mask_row(UpdateRow& row) noexcept {
          .kind = static_cast<std::uint8_t>(UpdateKind::kInvalidation),
          .flags = row.flags,
          .is_event_end = row.is_event_end,
+         .partition = row.partition,
          .invalid_fields = invalid_fields};
 }
 
 inline void mask_row(ChangeRow& row) noexcept {
-  const Change change{{.sequence = row.sequence, .instrument = {row.instrument}},
+  const Change change{{.sequence = row.sequence, .instrument = {row.instrument}, .partition = row.partition},
                       row.first_sequence,
                       row.update_count,
                       row.kind_bits,

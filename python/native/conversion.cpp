@@ -127,6 +127,27 @@ py::object to_python(const TradeDetails& details) {
   return type.make_tuple(details.conditions, side_type.get_member(side), details.venue);
 }
 
+py::object to_python(const BookLevel& level) {
+  static CachedType type("BookLevel");
+  return type.make_tuple(level.price, level.size, level.order_count);
+}
+
+py::object to_python(const Book& book) {
+  static CachedType type("Book");
+  const auto convert_levels = [](std::span<const BookLevel> levels) {
+    py::tuple result(levels.size());
+    for (std::size_t index = 0; index < levels.size(); ++index) result[index] = to_python(levels[index]);
+    return result;
+  };
+  return type.make_tuple(book.source_time_ns, book.depth, convert_levels(book.get_bids()),
+                         convert_levels(book.get_asks()), book.missing_level_count);
+}
+
+py::object to_python(const BookReset& reset) {
+  static CachedType type("BookReset");
+  return type.make_tuple(reset.depth, reset.level_count);
+}
+
 py::object to_python(const UserPayload& payload) {
   return py::bytes(reinterpret_cast<const char*>(payload.bytes.data()), payload.bytes.size());
 }
@@ -143,13 +164,23 @@ py::object to_python(const InstrumentState& state) {
                      state.trade_time_ns, state.volume);
 }
 
+py::object to_python(const PartitionState& state) {
+  static CachedType type("PartitionState");
+  return type.make_tuple(state.is_subscribed, to_python(state.status), to_python(state.epoch), state.sequence,
+                         state.fresh_until_ns);
+}
+
+py::object to_python(const ReaderPosition& position) {
+  return py::make_tuple(to_python(position.epoch), position.sequence);
+}
+
 py::object to_python(const Gap& gap) {
   const FeedGap feed_gap = gap.cause == GapCause::kFeedGap ? gap.feed_gap : FeedGap{};
   const py::object range_type = py::reinterpret_borrow<py::object>(reinterpret_cast<PyObject*>(&PyRange_Type));
   return call_object(get_type("Gap"), call_object(get_type("GapCause"), static_cast<int>(gap.cause)),
                      to_python(gap.epoch), gap.first_sequence,
                      gap.last_sequence == kUnknownSequence ? py::none() : to_python(gap.last_sequence),
-                     range_type(feed_gap.first_missing_sequence, feed_gap.next_sequence));
+                     range_type(feed_gap.first_missing_sequence, feed_gap.next_sequence), gap.partition);
 }
 
 py::object to_python(const Snapshot& snapshot) {
@@ -157,7 +188,7 @@ py::object to_python(const Snapshot& snapshot) {
   for (const InstrumentHandle instrument : snapshot.changed_instruments) changed_instruments.append(instrument.index);
   return call_object(get_type("Snapshot"), to_python(snapshot.epoch), snapshot.sequence,
                      snapshot.feed_position.session_id, snapshot.feed_position.next_sequence, changed_instruments,
-                     snapshot.is_inside_event);
+                     snapshot.is_inside_event, snapshot.partition);
 }
 
 }  // namespace furlong::python

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "furlong/book.hpp"
 #include "furlong/events.hpp"
 #include "furlong/instrument_state.hpp"
 
@@ -60,9 +61,14 @@ py::object to_python(const Epoch& epoch);
 py::object to_python(const Quote& quote);
 py::object to_python(const Trade& trade);
 py::object to_python(const TradeDetails& details);
+py::object to_python(const BookLevel& level);
+py::object to_python(const Book& book);
+py::object to_python(const BookReset& reset);
 py::object to_python(const UserPayload& payload);
 py::object to_python(const UserValue& value);
 py::object to_python(const InstrumentState& state);
+py::object to_python(const PartitionState& state);
+py::object to_python(const ReaderPosition& position);
 py::object to_python(const Gap& gap);
 py::object to_python(const Snapshot& snapshot);
 

@@ -7,6 +7,7 @@
 
 #include "backtest_type.hpp"
 #include "change_type.hpp"
+#include "furlong/recording.hpp"
 #include "furlong/version.h"
 #include "python_subscriber.hpp"
 #include "update_type.hpp"
@@ -22,13 +23,33 @@ constexpr std::int64_t kDefaultChangeCount = 1024;
 
 using PositionTuple = std::pair<std::pair<std::uint64_t, std::uint64_t>, std::uint64_t>;  // (epoch, sequence)
 
+std::shared_ptr<const Recording> find_recording(const std::optional<std::filesystem::path>& path,
+                                                std::optional<std::int64_t> start_time_ns) {
+  if (!path && start_time_ns) throw py::value_error("start_time_ns needs a recording");
+  if (!path) return nullptr;
+#ifdef FURLONG_HAS_BACKTEST
+  return open_recording(*path, start_time_ns);
+#else
+  py::module_::import("furlong.backtest");  // Its ImportError names the missing packages.
+  throw py::import_error("furlong was built without the libraries that read recordings");
+#endif
+}
+
+ReaderPosition convert_position(const PositionTuple& position) noexcept {
+  return {{position.first.first, position.first.second}, position.second};
+}
+
 std::unique_ptr<PythonSubscriber> create_subscriber(
     const std::string& stream, const std::optional<std::vector<py::str>>& symbols,
     const std::optional<std::filesystem::path>& directory, const std::string& name, std::int64_t max_age_ns,
     std::int64_t max_lag_ns, bool replay_until_lapped, const py::object& wait_strategy, std::int64_t sleep_interval_ns,
     const std::optional<std::vector<py::str>>& prefixes, bool starts_empty, bool conflate,
-    const std::optional<PositionTuple>& start_after, bool updates_only) {
-  const auto [epoch, sequence] = start_after.value_or(PositionTuple());
+    const std::optional<PositionTuple>& start_after, bool updates_only,
+    const std::optional<std::filesystem::path>& recording, std::optional<std::int64_t> start_time_ns,
+    const std::optional<std::vector<PositionTuple>>& start_after_partitions) {
+  std::vector<ReaderPosition> positions;
+  if (start_after_partitions)
+    std::ranges::transform(*start_after_partitions, std::back_inserter(positions), convert_position);
   return std::make_unique<PythonSubscriber>(SubscriberOptions{
       .stream = stream,
       .symbols = encode_symbols(symbols),
@@ -42,8 +63,10 @@ std::unique_ptr<PythonSubscriber> create_subscriber(
       .prefixes = encode_symbols(prefixes, "prefixes"),
       .starts_empty = starts_empty,
       .conflate = conflate,
-      .start_after = {{epoch.first, epoch.second}, sequence},
-      .updates_only = updates_only});
+      .start_after = convert_position(start_after.value_or(PositionTuple())),
+      .updates_only = updates_only,
+      .start_after_partitions = positions,
+      .recording = find_recording(recording, start_time_ns)});
 }
 
 // Each makes a Python method from a const member function of Subscriber.
@@ -73,8 +96,9 @@ void declare_batch(py::module_& module, const char* name, const char* help, cons
                              "A structured array, which the program may keep. If the batch can be fresh, the rows of "
                              "invalid instruments have no values.")
       .def_property_readonly(("unmasked_" + array_name).c_str(), &Self::get_unmasked_rows,
-                             "The same rows with all of their values, which is_fresh does not vouch for.")
-      .def_property_readonly("epoch", &Self::get_epoch)
+                             "The same rows with all of their values, which is_fresh does not cover.")
+      .def_property_readonly("epoch", &Self::get_epoch, "Of the last row.")
+      .def_property_readonly("epochs", &Self::get_epochs, "The epoch of each partition's rows.")
       .def_property_readonly("event", &Self::get_event,
                              "The Gap, Snapshot or Status that came after the rows, or None.")
       .def_property_readonly("fresh_until_ns", &Self::get_fresh_until_ns,
@@ -86,12 +110,12 @@ void declare_batch(py::module_& module, const char* name, const char* help, cons
 void declare_batches(py::module_& module) {
   PYBIND11_NUMPY_DTYPE(UpdateRow, sequence, fresh_until_ns, source_time_ns, instrument, kind, flags, status, bid_price,
                        ask_price, bid_size, ask_size, price, size, volume, conditions, venue, aggressor_side,
-                       invalid_fields, user_payload, is_event_end);
+                       invalid_fields, user_payload, is_event_end, partition);
   module.attr("UPDATE_DTYPE") = py::dtype::of<UpdateRow>();
   declare_batch<UpdateRow>(module, "Batch", "Consecutive updates of one epoch, and the event after them.", "updates");
   PYBIND11_NUMPY_DTYPE(ChangeRow, sequence, first_sequence, update_count, kind_bits, fresh_until_ns, instrument,
                        includes_snapshot, valid_fields, status, bid_price, ask_price, bid_size, ask_size, quote_time_ns,
-                       price, size, trade_time_ns, volume);
+                       price, size, trade_time_ns, volume, partition);
   module.attr("CHANGE_DTYPE") = py::dtype::of<ChangeRow>();
   declare_batch<ChangeRow>(module, "ChangeBatch", "The states of different instruments, and the event after them.",
                            "changes");
@@ -133,6 +157,10 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def("get_fresh_volume", &query_instrument<&Subscriber::get_fresh_volume>, "instrument"_a, kFreshHelp)
       .def("get_fresh_trading_status", &query_instrument<&Subscriber::get_fresh_trading_status>, "instrument"_a,
            kFreshHelp)
+      .def("get_fresh_book", &query_instrument<&Subscriber::get_fresh_book>, "instrument"_a,
+           "The book of a whole feed event, or None.")
+      .def("get_last_book", &query_instrument<&Subscriber::get_last_book>, "instrument"_a,
+           "Of any age and validity. Not for trading decisions.")
       .def("get_fresh_user_value", &query_user_value<&Subscriber::get_fresh_user_value>, "instrument"_a, "kind_index"_a,
            kFreshHelp)
       .def("get_last_user_value", &query_user_value<&Subscriber::get_last_user_value>, "instrument"_a, "kind_index"_a,
@@ -147,13 +175,8 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
       .def(
           "get_time_ns", [](const PythonSubscriber& self) { return self.get_subscriber().get_time_ns(); },
           "The clock of fresh_until_ns. In a backtest, the recorded time.")
-      .def(
-          "get_resume_position",
-          [](const PythonSubscriber& self) {
-            const ReaderPosition position = self.get_subscriber().get_resume_position();
-            return py::make_tuple(to_python(position.epoch), position.sequence);
-          },
-          "The start_after with which a later subscriber continues after the last delivered update.")
+      .def("get_resume_position", &query_subscriber<&Subscriber::get_resume_position>,
+           "The start_after with which a later subscriber continues after the last delivered update.")
       .def("get_max_age_ns", &query_subscriber<&Subscriber::get_max_age_ns>)
       .def("get_pending_change_count", &query_subscriber<&Subscriber::get_pending_change_count>)
       .def("get_poll_timeout_ns", &query_subscriber<&Subscriber::get_poll_timeout_ns>,
@@ -167,13 +190,35 @@ void declare_queries(py::class_<PythonSubscriber>& type) {
           "symbol"_a, "None if symbol is not subscribed or, with a subscription to everything, not yet defined.");
 }
 
+void declare_partition_queries(py::class_<PythonSubscriber>& type) {
+  const auto get_partition_state = [](const PythonSubscriber& self, std::int64_t partition) {
+    const std::uint32_t partition_count = self.get_subscriber().get_partition_count();
+    if (partition < 0 || partition >= partition_count) {
+      throw py::index_error("partition=" + std::to_string(partition) +
+                            " must be below partition_count=" + std::to_string(partition_count));
+    }
+    return to_python(self.get_subscriber().get_partition_state(static_cast<std::uint32_t>(partition)));
+  };
+  const auto get_resume_positions = [](const PythonSubscriber& self) {
+    py::list positions;
+    for (const ReaderPosition& position : self.get_subscriber().get_resume_positions())
+      positions.append(to_python(position));
+    return positions;
+  };
+  type.def("get_partition_count", &query_subscriber<&Subscriber::get_partition_count>)
+      .def("get_partition", &query_instrument<&Subscriber::get_partition>, "instrument"_a)
+      .def("get_partition_state", get_partition_state, "partition"_a, "Reads the clock.")
+      .def("get_resume_positions", get_resume_positions, "The start_after_partitions of a later subscriber.");
+}
+
 void declare_subscriber(py::module_& module) {
   py::class_<PythonSubscriber> type(module, "Subscriber", "Reads one stream on this host, from one thread at a time.");
   type.def(py::init(&create_subscriber), "stream"_a, "symbols"_a = py::none(), py::kw_only(),
            "directory"_a = py::none(), "name"_a = "", "max_age_ns"_a = 0, "max_lag_ns"_a = 0,
            "replay_until_lapped"_a = false, "wait_strategy"_a = get_type("WaitStrategy").attr("SLEEP"),
            "sleep_interval_ns"_a = 0, "prefixes"_a = py::none(), "starts_empty"_a = false, "conflate"_a = false,
-           "start_after"_a = py::none(), "updates_only"_a = false,
+           "start_after"_a = py::none(), "updates_only"_a = false, "recording"_a = py::none(),
+           "start_time_ns"_a = py::none(), "start_after_partitions"_a = py::none(),
            "Instrument handles are the indexes in symbols. None subscribes to everything.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](PythonSubscriber& self, const py::args&) { self.close(); })
@@ -181,12 +226,13 @@ void declare_subscriber(py::module_& module) {
       .def(
           "poll",
           [](PythonSubscriber& self, py::object on_update, py::object on_gap, py::object on_snapshot,
-             py::object on_status, py::object on_change, py::object on_event_end) {
+             py::object on_status, py::object on_change, py::object on_event_end, py::object on_partition_status) {
             return self.poll({std::move(on_update), std::move(on_gap), std::move(on_snapshot), std::move(on_status),
-                              std::move(on_change), std::move(on_event_end)});
+                              std::move(on_change), std::move(on_event_end), std::move(on_partition_status)});
           },
           py::kw_only(), "on_update"_a = py::none(), "on_gap"_a = py::none(), "on_snapshot"_a = py::none(),
           "on_status"_a = py::none(), "on_change"_a = py::none(), "on_event_end"_a = py::none(),
+          "on_partition_status"_a = py::none(),
           "Delivers the pending events without blocking, and returns the number of updates or changes among them.")
       .def("wait", &PythonSubscriber::wait, "timeout_ns"_a = kDefaultTimeoutNs,
            "Returns when poll has work or after timeout_ns. Releases the GIL.")
@@ -199,6 +245,7 @@ void declare_subscriber(py::module_& module) {
            "Like read_batch, for conflate=True. Each instrument has at most one row.");
   declare_subscription(type);
   declare_queries(type);
+  declare_partition_queries(type);
 }
 
 bool wait_for_subscribers(const py::iterable& subscribers, std::int64_t timeout_ns) {

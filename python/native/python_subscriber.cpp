@@ -60,6 +60,11 @@ struct CallbackHandler {
   void on_gap(const Gap& gap) const { invoke_callback(callbacks.on_gap, gap); }
   void on_snapshot(const Snapshot& snapshot) const { invoke_callback(callbacks.on_snapshot, snapshot); }
   void on_status(Status status) const { invoke_callback(callbacks.on_status, status); }
+  void on_partition_status(std::uint32_t partition, Status status) const {
+    if (callbacks.on_partition_status.is_none()) return;
+    py::object result = call_object(callbacks.on_partition_status, partition, to_python(status));
+    call_interpreter([&] { Py_DECREF(result.release().ptr()); });  // It can run a finalizer.
+  }
 
   template <typename Event>
   static void invoke_callback(const py::object& callback, const Event& event) {
@@ -78,7 +83,7 @@ std::int64_t compute_deadline_ns(std::int64_t timeout_ns) {
 std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   // Checked first, because a TypeError from the call itself would lose the event.
   for (const auto* callback : {&callbacks.on_update, &callbacks.on_gap, &callbacks.on_snapshot, &callbacks.on_status,
-                               &callbacks.on_change, &callbacks.on_event_end}) {
+                               &callbacks.on_change, &callbacks.on_event_end, &callbacks.on_partition_status}) {
     if (!callback->is_none() && PyCallable_Check(callback->ptr()) == 0) {
       throw py::type_error("a callback must be callable or None, not " + py::repr(*callback).cast<std::string>());
     }
@@ -153,8 +158,7 @@ void PythonSubscriber::report_expired_batch() {
       !std::exchange(last->has_expired, true))
     expired_batches_->push_back(last);
   for (const std::shared_ptr<BatchExpiry>& batch : std::exchange(*expired_batches_, {})) {
-    // A feed gap has already told the program that every price is invalid, and the status stays live.
-    if (!batch->ends_with_feed_gap) subscriber_->report_expiry();
+    subscriber_->report_expiry(batch->partitions);
     subscriber_->repeat_changes(batch->changed_instruments);
   }
 }

@@ -20,6 +20,7 @@ struct Callbacks {
   py::object on_status;
   py::object on_change;
   py::object on_event_end;
+  py::object on_partition_status;
 };
 
 // Adds what Python needs to a Subscriber: misuse raises an exception, and waiting releases the GIL and runs signal
@@ -27,9 +28,13 @@ struct Callbacks {
 class PythonSubscriber {
  public:
   explicit PythonSubscriber(const SubscriberOptions& options)
-      : subscriber_(std::make_shared<Subscriber>(options)), is_real_time_(true) {}
+      : subscriber_(std::make_shared<Subscriber>(options)), is_real_time_(true) {
+    subscriber_->reports_next_partition_ = true;
+  }
   // For a subscriber whose segment and clock advance only between calls. wait and read_batch do not wait.
-  explicit PythonSubscriber(std::shared_ptr<Subscriber> subscriber) : subscriber_(std::move(subscriber)) {}
+  explicit PythonSubscriber(std::shared_ptr<Subscriber> subscriber) : subscriber_(std::move(subscriber)) {
+    subscriber_->reports_next_partition_ = true;
+  }
 
   std::size_t poll(const Callbacks& callbacks);
   void wait(std::int64_t timeout_ns) { wait_for_any(std::array{this}, timeout_ns); }

@@ -40,6 +40,15 @@ py::object get_user_payload(Self self) {
   return is_user_kind(self.update.kind) ? to_python(self.update.user_payload) : py::none();
 }
 
+py::object get_level(Self self) {
+  const auto& [price, size, order_count] = self.update.level;
+  return is_level_kind(self.update.kind) ? to_python(BookLevel{price, size, order_count}) : py::none();
+}
+
+py::object get_book_reset(Self self) {
+  return self.update.kind == UpdateKind::kBookReset ? to_python(self.update.book_reset) : py::none();
+}
+
 py::object get_status(Self self) {
   return self.update.kind == UpdateKind::kStatus ? to_python(self.update.status) : py::none();
 }
@@ -66,6 +75,8 @@ void declare_update(py::module_& module) {
                                         "A TRADE, or the last trade that a TRADE_SUMMARY or LAST_TRADE restates."),
        Type::define_property<get_trade_details>("trade_details"),
        Type::define_property<get_invalid_fields>("invalid_fields", "The fields that an INVALIDATION makes unknown."),
+       Type::define_property<get_level>("level", "Of a BID_LEVEL or an ASK_LEVEL."),
+       Type::define_property<get_book_reset>("book_reset"),
        Type::define_property<get_user_payload>("user_payload", "The 24 bytes of a user-defined kind."),
        Type::define_property<is_event_end>("is_event_end",
                                            "Whether it is the last subscribed update of its feed event."),

@@ -23,9 +23,10 @@ class ValueType {
   template <Function kFormat>
   static void declare(py::module_& module, const char* qualified_name, std::string help,
                       std::vector<PyGetSetDef> properties) {
-    properties.insert(properties.end(), {define_property<get_epoch>("epoch"), define_property<get_sequence>("sequence"),
-                                         define_property<get_instrument>("instrument"),
-                                         define_property<get_fresh_until_ns>("fresh_until_ns"), PyGetSetDef{}});
+    properties.insert(properties.end(),
+                      {define_property<get_epoch>("epoch"), define_property<get_sequence>("sequence"),
+                       define_property<get_instrument>("instrument"), define_property<get_partition>("partition"),
+                       define_property<get_fresh_until_ns>("fresh_until_ns"), PyGetSetDef{}});
     static std::vector<PyGetSetDef> all_properties = std::move(properties);
     static std::array methods{
         PyMethodDef{"is_fresh", &call_function<is_fresh, PyObject*>, METH_NOARGS, "Reads the clock."}, PyMethodDef{}};
@@ -68,6 +69,7 @@ class ValueType {
   static py::object get_epoch(const Value& value) { return to_python(value.delivery.epoch); }
   static py::object get_sequence(const Value& value) { return to_python(value.delivery.sequence); }
   static py::object get_instrument(const Value& value) { return to_python(value.delivery.instrument); }
+  static py::object get_partition(const Value& value) { return py::int_(value.delivery.partition); }
   static py::object get_fresh_until_ns(const Value& value) { return py::int_(value.delivery.fresh_until_ns); }
   static py::object is_fresh(const Value& value) { return py::bool_(value.delivery.is_fresh()); }
 

@@ -1,11 +1,12 @@
 #include "backtest/backtest_core.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
 
-#include "feed/files/event_ends.hpp"
+#include "client/partition_provider.hpp"
 
 namespace furlong {
 namespace {
@@ -27,8 +28,9 @@ std::int64_t get_max_age_ns(const SubscriberOptions& options) {
 }
 
 SubscriberOptions adapt_options(SubscriberOptions options, ClockFunction clock) {
-  if (options.start_after.epoch != Epoch{})
+  if (options.start_after.epoch != Epoch{} || !options.start_after_partitions.empty())
     throw std::invalid_argument("start_after does not apply to a backtest; use begin_time_ns");
+  if (options.recording) throw std::invalid_argument("recording does not apply to a backtest; use paths");
   options.stream = "backtest";
   options.replay_until_lapped = true;
   options.clock = clock;
@@ -39,118 +41,138 @@ bool selects_everything(const SubscriberOptions& options) noexcept {
   return options.symbols.empty() && options.prefixes.empty() && !options.starts_empty;
 }
 
-bool is_batched(UpdateKind kind) noexcept { return !is_marker(kind) && kind != UpdateKind::kFeedGap; }
+using Players = std::vector<std::unique_ptr<TracePlayer>>;
+
+class MissingSegmentProvider final : public SegmentProvider {
+ public:
+  std::optional<SegmentView> find_new_segment() override { return std::nullopt; }
+  [[nodiscard]] bool is_real_time() const noexcept override { return false; }
+};
+
+class PlayerProvider final : public PartitionProvider {
+ public:
+  PlayerProvider(PartitionRule rule, const Players& players) : new_rule_(std::move(rule)), players_(players) {}
+
+  std::optional<PartitionRule> find_new_rule(std::int64_t /*now_ns*/) override { return std::exchange(new_rule_, {}); }
+  std::unique_ptr<SegmentProvider> open_partition(const PartitionRule& /*rule*/, std::uint32_t partition) override {
+    if (!players_[partition]) return std::make_unique<MissingSegmentProvider>();
+    return players_[partition]->get_host().make_provider();
+  }
+
+ private:
+  std::optional<PartitionRule> new_rule_;
+  const Players& players_;
+};
+
+// Sets now_ns to the earliest start.
+Players make_players(std::vector<std::unique_ptr<Trace>> traces, TracePlayer::Options options, std::int64_t& now_ns) {
+  Players players(traces.size());
+  now_ns = INT64_MAX;
+  for (; options.partition < traces.size(); ++options.partition) {
+    std::unique_ptr<Trace>& trace = traces[options.partition];
+    if (!trace) continue;
+    now_ns = std::min(now_ns, require_range("the input's first time_ns", trace->get_start_time_ns(),
+                                            -kMaxScheduledTimeNs / 4, 3 * kMaxScheduledTimeNs / 2));
+    players[options.partition] = std::make_unique<TracePlayer>(std::move(trace), options, now_ns);
+  }
+  return players;
+}
 
 }  // namespace
 
-BacktestCore::BacktestCore(std::unique_ptr<Trace> trace, const BacktestOptions& options,
-                           const SubscriberOptions& subscriber_options)
-    : trace_(*trace),
-      input_(complete_event_ends(std::move(trace)), PrivateHost::kMaxUnreadCount),
-      start_time_ns_(require_range("the input's first time_ns", get_trace().get_start_time_ns(),
-                                   -kMaxScheduledTimeNs / 4, 3 * kMaxScheduledTimeNs / 2)),
-      now_ns_(start_time_ns_),
-      poll_interval_ns_(
-          require_range("poll_interval_ns", options.poll_interval_ns, 0, get_max_age_ns(subscriber_options) / 2)),
+BacktestCore::BacktestCore(std::vector<std::unique_ptr<Trace>> traces, const PartitionRule& rule,
+                           const BacktestOptions& options, const SubscriberOptions& subscriber_options)
+    : max_age_ns_(get_max_age_ns(subscriber_options)),
+      poll_interval_ns_(require_range("poll_interval_ns", options.poll_interval_ns, 0, max_age_ns_ / 2)),
       allows_long_batches_(poll_interval_ns_ == 0 && !subscriber_options.conflate &&
                            (options.is_subscription_fixed || selects_everything(subscriber_options))),
-      host_(std::make_unique<PrivateHost>(
-          require_range("max_instruments", options.max_instruments, 1, kMaxInstrumentLimit),
-          get_max_age_ns(subscriber_options))),
-      subscriber_(adapt_options(subscriber_options, clock_.get_function()), host_->make_provider()) {
-  while (input_.has_entry() && is_freshness_marker(input_.get_entry().kind)) publish_next_entries(now_ns_);
-  if (input_.has_entry() && input_.get_entry().kind == kSnapshotBeginMarker) publish_next_entries(now_ns_);
-  if (host_->get_position().epoch == Epoch{}) host_->install_table({}, false, now_ns_);
+      players_(make_players(std::move(traces),
+                            {static_cast<std::uint32_t>(
+                                 require_range("max_instruments", options.max_instruments, 1, kMaxInstrumentLimit)),
+                             max_age_ns_, rule},
+                            now_ns_)),
+      subscriber_(std::make_unique<PlayerProvider>(rule, players_),
+                  adapt_options(subscriber_options, clock_.get_function())) {
+  for (const std::unique_ptr<TracePlayer>& player : players_) {
+    if (player && player->get_trace().get_start_time_ns() <= heartbeat_ns_) player->publish_start();
+  }
 }
 
 std::int64_t BacktestCore::read_clock() const noexcept {
-  if (batch_times_ns_.empty()) return now_ns_;
-  return batch_times_ns_[std::max(subscriber_.get_sequence(), batch_first_sequence_) - batch_first_sequence_];
+  if (players_.size() != 1 || !players_.front()->has_batch()) return now_ns_;
+  return players_.front()->get_batch_time_ns(subscriber_.get_sequence());
 }
 
 bool BacktestCore::advance_clock(std::int64_t timeout_ns, bool acts_between_polls) {
   if (subscriber_.has_work()) return true;
-  batch_times_ns_.clear();
+  if (players_.size() != 1) return advance_partitions(timeout_ns);
+  TracePlayer& player = *players_.front();
+  PrivateHost& host = player.get_host();
+  player.forget_batch();
   std::int64_t step_ns = kSnapshotRetryStepNs;
-  if (host_->is_inside_event() ||
-      host_->get_position() == ReaderPosition{subscriber_.get_epoch(), subscriber_.get_sequence()}) {
-    if (!input_.has_entry()) return false;
+  if (host.is_inside_event() ||
+      host.get_position() == ReaderPosition{subscriber_.get_epoch(), subscriber_.get_sequence()}) {
+    if (!player.has_entry()) return false;
     const bool is_stale = subscriber_.get_status() == Status::kStale;
     step_ns = std::clamp<std::int64_t>(timeout_ns, 0, is_stale ? kStaleStepNs : kMaxScheduledTimeNs);
-    const std::int64_t delay_ns = std::max<std::int64_t>(0, start_time_ns_ + input_.get_time_ns() - now_ns_);
+    const std::int64_t delay_ns = std::max<std::int64_t>(0, player.get_entry_time_ns() - now_ns_);
     if (delay_ns <= step_ns) {
       if (acts_between_polls || !allows_long_batches_) {
         step_ns = std::min(step_ns, delay_ns + (poll_interval_ns_ != 0 ? poll_interval_ns_ : kMaxBatchDurationNs));
       }
-      publish_next_entries(add_times(now_ns_, step_ns));
+      player.publish_next_entries(add_times(now_ns_, step_ns));
+      if (poll_interval_ns_ != 0) player.forget_batch();
       return true;
     }
   }
   now_ns_ += step_ns;
-  host_->publish_heartbeat(now_ns_);
+  host.publish_heartbeat(now_ns_);
   return true;
 }
 
-void BacktestCore::publish_next_entries(std::int64_t deadline_ns) {
-  now_ns_ = std::max(now_ns_, start_time_ns_ + input_.get_time_ns());
-  const Update& entry = input_.get_entry();
-  if (is_batched(entry.kind)) return publish_batch(deadline_ns);
-  if (entry.kind == kSnapshotBeginMarker) return install_snapshot(false);
-  if (entry.kind == kLiveMarker) return publish_live_marker();
-  if (entry.kind == UpdateKind::kFeedGap) {
-    host_->publish_feed_gap(get_missing_count(entry), now_ns_);
-  } else if (entry.kind == kStaleMarker) {
-    host_->set_live(false, now_ns_);
+// A step publishes the entries of one partition, and of one time unless poll_interval_ns is set. The subscriber has
+// read a recent heartbeat of every partition by then, so that a callback finds the others fresh.
+bool BacktestCore::advance_partitions(std::int64_t timeout_ns) {
+  std::int64_t step_ns = std::clamp<std::int64_t>(timeout_ns, 0, kMaxScheduledTimeNs);
+  TracePlayer* next_player = nullptr;
+  std::int64_t next_time_ns = INT64_MAX;
+  for (std::uint32_t partition = 0; partition < players_.size(); ++partition) {
+    const PartitionState state = subscriber_.get_partition_state(partition);
+    if (state.is_subscribed && state.status == Status::kStale) step_ns = std::min(step_ns, kStaleStepNs);
+    TracePlayer* const player = players_[partition].get();
+    if (player == nullptr) continue;
+    const PrivateHost& host = player->get_host();
+    if (state.is_subscribed && player->has_started() && !host.is_inside_event() &&
+        host.get_position() != ReaderPosition{state.epoch, state.sequence}) {
+      return publish_heartbeats(kSnapshotRetryStepNs);
+    }
+    if (player->has_started() && !player->has_entry()) continue;
+    const std::int64_t time_ns =
+        player->has_started() ? player->get_entry_time_ns() : player->get_trace().get_start_time_ns();
+    if (time_ns >= next_time_ns) continue;
+    next_player = player;
+    next_time_ns = time_ns;
+  }
+  if (next_player == nullptr) return false;
+  next_time_ns = std::max(next_time_ns, now_ns_);
+  const std::int64_t end_ns = std::min(add_times(now_ns_, step_ns), heartbeat_ns_ + max_age_ns_ / 2);
+  if (next_time_ns > end_ns) return publish_heartbeats(std::min(step_ns, next_time_ns - now_ns_));
+  if (next_player->has_started()) {
+    next_player->publish_next_entries(std::min(next_time_ns + poll_interval_ns_, end_ns));
   } else {
-    host_->skip_to_position(get_marker_position(entry), now_ns_);
+    next_player->publish_start();
   }
-  input_.advance();
+  return true;
 }
 
-// A keyframe has its live marker before its snapshot, and so do the joins in a file that release 0.3 converted. The
-// state before the snapshot must not become fresh.
-void BacktestCore::publish_live_marker() {
-  const std::int64_t time_ns = input_.get_time_ns();
-  input_.advance();
-  const bool has_stale_state = !host_->is_live() && host_->get_position().epoch != Epoch{};
-  if (has_stale_state && input_.has_entry() && input_.get_time_ns() == time_ns &&
-      input_.get_entry().kind == kSnapshotBeginMarker) {
-    install_snapshot(true);
+// A partition whose files have ended becomes stale. Returns true.
+bool BacktestCore::publish_heartbeats(std::int64_t step_ns) {
+  heartbeat_ns_ = now_ns_ += step_ns;
+  for (const std::unique_ptr<TracePlayer>& player : players_) {
+    if (player && player->has_started() && player->has_entry() && !player->get_host().is_inside_event())
+      player->get_host().publish_heartbeat(now_ns_);
   }
-  host_->set_live(true, now_ns_);
-}
-
-void BacktestCore::publish_batch(std::int64_t deadline_ns) {
-  const std::int64_t end_ns = deadline_ns - start_time_ns_;
-  const auto [times_ns, updates] = input_.get_buffered_entries();
-  std::size_t count = 0;
-  while (count < updates.size() && times_ns[count] <= end_ns && is_batched(updates[count].kind)) {
-    // A definition can cause a snapshot, which would replace the rest of the batch.
-    const Update& update = updates[count++];
-    if (update.kind == UpdateKind::kDefinition && ((update.flags & kRefreshFlag) == 0 || host_->changes_symbol(update)))
-      break;
-  }
-  batch_first_sequence_ = host_->get_position().sequence + 1;
-  batch_times_ns_.resize(count);
-  std::ranges::transform(times_ns.first(count), batch_times_ns_.begin(),
-                         [start_ns = start_time_ns_, now_ns = now_ns_](std::int64_t time_ns) {
-                           return std::max(now_ns, start_ns + time_ns);
-                         });
-  host_->publish_updates(updates.first(count), batch_times_ns_);
-  now_ns_ = batch_times_ns_.back();
-  input_.advance(count);
-  if (poll_interval_ns_ != 0) batch_times_ns_.clear();
-}
-
-void BacktestCore::install_snapshot(bool is_after_gap) {
-  MarketTable table;
-  for (; input_.has_entry(); input_.advance()) {
-    table.apply_entry(input_.get_entry());
-    if (table.is_inside_snapshot()) continue;
-    now_ns_ = std::max(now_ns_, start_time_ns_ + input_.get_time_ns());
-    host_->install_table(table, is_after_gap || has_gap_cause(input_.get_entry()), now_ns_);
-    return input_.advance();
-  }
+  return true;
 }
 
 }  // namespace furlong

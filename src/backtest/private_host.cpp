@@ -43,7 +43,8 @@ PrivateHost::PrivateHost(std::uint32_t max_instruments, std::int64_t max_age_ns)
     : geometry_{.max_instruments = max_instruments,
                 .ring_slots = 2 * kMaxUnreadCount,
                 .max_age_ns = max_age_ns,
-                .user_kind_count = kMaxUserKindCount},
+                .user_kind_count = kMaxUserKindCount,
+                .book_depth = kMaxBookDepth},
       memory_(allocate_segment(geometry_)),
       writer_(get_bytes()) {}
 
@@ -85,7 +86,7 @@ void PrivateHost::install_table(const MarketTable& table, bool is_after_gap, std
   const StreamState& current = writer_.get_state();
   const std::uint64_t comparable_count = position.epoch == current.epoch ? current.instrument_count : 0;
   std::vector<InstrumentState> entries(table.get_instrument_count());
-  detail::UserValueTable previous_values(0, kMaxUserKindCount);
+  detail::UserValueTable previous_values(0, kMaxUserKindCount, kMaxBookDepth);
   for (std::uint32_t id = 0; id < entries.size(); ++id) {
     // An entry that keeps its sequence is not reported as changed.
     InstrumentState previous = id < comparable_count ? writer_.get_entry(id, previous_values) : InstrumentState{};
@@ -96,6 +97,8 @@ void PrivateHost::install_table(const MarketTable& table, bool is_after_gap, std
     detail::visit_user_kinds(previous.user_kinds, [&](std::uint32_t kind_index) {
       is_changed |= previous_values.get_value(id, kind_index) != table.get_user_values().get_value(id, kind_index);
     });
+    is_changed |= !std::ranges::equal(previous_values.get_books().get_row(id, previous.book_depth),
+                                      table.get_user_values().get_books().get_row(id, previous.book_depth));
     if (is_changed) entries[id].sequence = position.next_sequence - 1;
   }
   writer_.install(position, entries, get_clock_bound(), 0, {}, table.get_user_values());

@@ -20,4 +20,7 @@ if(FURLONG_BUILD_NODE)
   # The publishing library, for both C and C++.
   furlong_add_shared_library(publisher publisher.cpp feed_sender.cpp)
   target_link_libraries(furlong_publisher PUBLIC furlong::core PRIVATE furlong::node)
+  # It keeps the codecs of recordings out of furlong_c.
+  furlong_add_shared_library(recording recording.cpp)
+  target_link_libraries(furlong_recording PRIVATE furlong::files)
 endif()

@@ -1,11 +1,9 @@
 #include "furlong/feed_sender.hpp"
 
 #include "c_api/conversion.hpp"
-#include "c_api/event_flags.hpp"
 
 struct FurlongFeedSender {
   furlong::FeedSender instance;
-  furlong::c_api::EventFlags event_flags{};
 };
 
 using namespace furlong;
@@ -27,10 +25,13 @@ FurlongFeedSender* furlong_feed_sender_open_stream(const char* config_path, cons
 
 void furlong_feed_sender_close(FurlongFeedSender* sender) noexcept { delete sender; }
 
+void furlong_feed_sender_set_event_ends(FurlongFeedSender* sender, FurlongEventEnds event_ends) noexcept {
+  sender->instance.set_event_ends(static_cast<EventEnds>(event_ends));
+}
+
 FurlongPublishResult furlong_feed_sender_send(FurlongFeedSender* sender, const FurlongUpdate* updates,
                                               size_t update_count, int64_t arrival_time_ns) noexcept {
-  return static_cast<FurlongPublishResult>(
-      sender->instance.send(sender->event_flags.mark_batch(view_updates(updates, update_count)), arrival_time_ns));
+  return static_cast<FurlongPublishResult>(sender->instance.send(view_updates(updates, update_count), arrival_time_ns));
 }
 
 void furlong_feed_sender_send_heartbeat(FurlongFeedSender* sender, int64_t arrival_time_ns) noexcept {

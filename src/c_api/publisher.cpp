@@ -4,11 +4,9 @@
 #include <span>
 
 #include "c_api/conversion.hpp"
-#include "c_api/event_flags.hpp"
 
 struct FurlongPublisher {
   furlong::Publisher instance;
-  furlong::c_api::EventFlags event_flags{};
 };
 
 using namespace furlong;
@@ -29,9 +27,13 @@ FurlongPublisher* furlong_publisher_open_stream(const char* config_path, const c
 
 void furlong_publisher_close(FurlongPublisher* publisher) noexcept { delete publisher; }
 
+void furlong_publisher_set_event_ends(FurlongPublisher* publisher, FurlongEventEnds event_ends) noexcept {
+  publisher->instance.set_event_ends(static_cast<EventEnds>(event_ends));
+}
+
 FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* publisher,
                                                             const FurlongFeedMessage* message) noexcept {
-  const auto updates = publisher->event_flags.mark_message(view_updates(message->updates, message->update_count));
+  const auto updates = view_updates(message->updates, message->update_count);
   return static_cast<FurlongPublishResult>(
       publisher->instance.publish_message({.session_start_ns = message->session_start_ns,
                                            .sequence = message->sequence,
@@ -42,7 +44,7 @@ FurlongPublishResult furlong_publisher_publish_feed_message(FurlongPublisher* pu
 
 FurlongPublishResult furlong_publisher_publish_feed_batch(FurlongPublisher* publisher,
                                                           const FurlongFeedBatch* batch) noexcept {
-  const auto updates = publisher->event_flags.mark_batch(view_updates(batch->updates, batch->update_count));
+  const auto updates = view_updates(batch->updates, batch->update_count);
   return static_cast<FurlongPublishResult>(
       publisher->instance.publish_batch({.session_start_ns = batch->session_start_ns,
                                          .first_sequence = batch->first_sequence,
@@ -63,7 +65,6 @@ FurlongPublishResult furlong_publisher_publish_feed_heartbeat(FurlongPublisher* 
 FurlongPublishResult furlong_publisher_load_snapshot(FurlongPublisher* publisher,
                                                      const FurlongFeedSnapshot* snapshot) noexcept {
   const auto updates = view_updates(snapshot->updates, snapshot->update_count);
-  publisher->event_flags.observe_updates(updates);
   return static_cast<FurlongPublishResult>(publisher->instance.load_snapshot(
       {.session_start_ns = snapshot->session_start_ns, .next_sequence = snapshot->next_sequence, .updates = updates}));
 }
@@ -75,8 +76,8 @@ bool furlong_publisher_needs_snapshot(const FurlongPublisher* publisher) noexcep
 FurlongPublishResult furlong_publisher_publish_timed(FurlongPublisher* publisher, const FurlongUpdate* updates,
                                                      size_t update_count, int64_t arrival_time_ns,
                                                      int64_t feed_time_ns) noexcept {
-  return static_cast<FurlongPublishResult>(publisher->instance.publish(
-      publisher->event_flags.mark_batch(view_updates(updates, update_count)), arrival_time_ns, feed_time_ns));
+  return static_cast<FurlongPublishResult>(
+      publisher->instance.publish(view_updates(updates, update_count), arrival_time_ns, feed_time_ns));
 }
 
 FurlongPublishResult furlong_publisher_publish(FurlongPublisher* publisher, const FurlongUpdate* updates,

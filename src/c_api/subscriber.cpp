@@ -3,15 +3,18 @@
 #include <algorithm>
 #include <bit>
 #include <cstdio>
-#include <functional>
+#include <cstring>
 #include <new>
 #include <optional>
 #include <utility>
 
 #include "c_api/conversion.hpp"
+#include "c_api/recording_handle.hpp"
+#include "c_api/sized_struct.hpp"
 
 struct FurlongSubscriber {
   furlong::Subscriber instance;
+  std::size_t handler_size = sizeof(FurlongHandler);
   FurlongHandler handler{};  // Of the running poll.
   bool is_polling = false;
   bool is_closed = false;            // By a callback. The poll frees it.
@@ -38,8 +41,21 @@ std::vector<std::string> convert_texts(const char* const* texts, const std::stri
 }
 
 FurlongDelivery convert_delivery(const Delivery& delivery) noexcept {
-  return {std::bit_cast<FurlongEpoch>(delivery.epoch), delivery.sequence, delivery.instrument.index,
-          delivery.is_event_end, delivery.fresh_until_ns};
+  return {std::bit_cast<FurlongEpoch>(delivery.epoch),
+          delivery.sequence,
+          delivery.instrument.index,
+          delivery.is_event_end,
+          static_cast<std::uint16_t>(delivery.partition),
+          delivery.fresh_until_ns};
+}
+
+std::vector<ReaderPosition> convert_positions(const FurlongPosition* positions, std::size_t count) {
+  if (positions == nullptr && count != 0)
+    throw std::invalid_argument("start_after_partitions is NULL, but start_after_partition_count=" +
+                                std::to_string(count));
+  std::vector<ReaderPosition> result(count);
+  for (std::size_t index = 0; index < count; ++index) result[index] = std::bit_cast<ReaderPosition>(positions[index]);
+  return result;
 }
 
 bool remove_subscription(Subscriber& subscriber, bool (Subscriber::*remove)(std::string_view),
@@ -50,22 +66,7 @@ bool remove_subscription(Subscriber& subscriber, bool (Subscriber::*remove)(std:
   });
 }
 
-// A program that was built for a later release may have further fields, as long as it leaves them zero.
-void validate_struct_size(const FurlongSubscriberOptions& options) {
-  if (options.struct_size == 0) return;
-  constexpr std::size_t kMaxStructSize = 4096;
-  const std::string sizes =
-      ": struct_size=" + std::to_string(options.struct_size) + " known_size=" + std::to_string(sizeof(options));
-  if (options.struct_size < sizeof(options) || options.struct_size > kMaxStructSize)
-    throw std::invalid_argument("struct_size must be 0 or sizeof(FurlongSubscriberOptions)" + sizes);
-  const std::span bytes(reinterpret_cast<const std::uint8_t*>(&options), options.struct_size);
-  if (std::ranges::any_of(bytes.subspan(sizeof(options)), std::identity()))
-    throw std::invalid_argument("an option of a later release is set" + sizes);
-}
-
 SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
-  if (options == nullptr) throw std::invalid_argument("options is NULL");
-  validate_struct_size(*options);
   const int wait_strategy = options->wait_strategy;
   if (wait_strategy != FURLONG_WAIT_SPIN && wait_strategy != FURLONG_WAIT_SLEEP) {
     throw std::invalid_argument("wait_strategy=" + std::to_string(wait_strategy) + " is not a FurlongWaitStrategy");
@@ -83,7 +84,10 @@ SubscriberOptions convert_options(const FurlongSubscriberOptions* options) {
           .starts_empty = options->starts_empty,
           .conflate = options->conflate,
           .start_after = {std::bit_cast<Epoch>(options->start_after_epoch), options->start_after_sequence},
-          .updates_only = options->updates_only};
+          .updates_only = options->updates_only,
+          .start_after_partitions =
+              convert_positions(options->start_after_partitions, options->start_after_partition_count),
+          .recording = options->recording != nullptr ? options->recording->instance : nullptr};
 }
 
 // The pointer casts are sound because the layouts are equal and only the caller's code reads through them.
@@ -99,7 +103,8 @@ struct HandlerAdapter {
   void on_updates(const UpdateSpan& span) const requires(kTakesSpans) {
     if (handler.on_updates == nullptr) return;  // A callback has closed the subscriber.
     const FurlongUpdateSpan c_span{reinterpret_cast<const FurlongDeliveredUpdate*>(span.updates.data()),
-                                   span.updates.size(), std::bit_cast<FurlongEpoch>(span.epoch), span.fresh_until_ns};
+                                   span.updates.size(), std::bit_cast<FurlongEpoch>(span.epoch), span.fresh_until_ns,
+                                   span.partition};
     handler.on_updates(handler.context, &c_span);
   }
   void on_event_end() const {
@@ -118,7 +123,8 @@ struct HandlerAdapter {
                            .first_sequence = gap.first_sequence,
                            .last_sequence = gap.last_sequence,
                            .first_missing_feed_sequence = gap.feed_gap.first_missing_sequence,
-                           .next_feed_sequence = gap.feed_gap.next_sequence};
+                           .next_feed_sequence = gap.feed_gap.next_sequence,
+                           .partition = gap.partition};
     handler.on_gap(handler.context, &c_gap);
   }
   void on_snapshot(const Snapshot& snapshot) const {
@@ -130,8 +136,13 @@ struct HandlerAdapter {
         .next_feed_sequence = snapshot.feed_position.next_sequence,
         .changed_instruments = reinterpret_cast<const FurlongInstrument*>(snapshot.changed_instruments.data()),
         .changed_instrument_count = snapshot.changed_instruments.size(),
-        .is_inside_event = snapshot.is_inside_event};
+        .is_inside_event = snapshot.is_inside_event,
+        .partition = snapshot.partition};
     handler.on_snapshot(handler.context, &c_snapshot);
+  }
+  void on_partition_status(std::uint32_t partition, Status status) const {
+    if (handler.on_partition_status != nullptr)
+      handler.on_partition_status(handler.context, partition, static_cast<FurlongStatus>(status));
   }
   void on_status(Status status) const {
     if (handler.on_status != nullptr) handler.on_status(handler.context, static_cast<FurlongStatus>(status));
@@ -153,8 +164,10 @@ const char* find_poll_error(const FurlongSubscriber& subscriber, const FurlongHa
 // Calls poll(instance, adapter) unless the call is invalid.
 template <typename Poll>
 std::size_t run_poll(FurlongSubscriber* subscriber, const FurlongHandler* optional_handler, Poll poll) noexcept {
-  const FurlongHandler handler = optional_handler != nullptr ? *optional_handler : FurlongHandler{};
-  const char* const error = subscriber->poll_error = find_poll_error(*subscriber, handler);
+  FurlongHandler handler{};
+  const bool is_known = optional_handler == nullptr || copy_struct(optional_handler, subscriber->handler_size, handler);
+  const char* const error = subscriber->poll_error =
+      is_known ? find_poll_error(*subscriber, handler) : "the handler has a callback of a later release";
   if (error != nullptr) [[unlikely]] {
     // Most programs ignore the result of a poll.
     if (std::exchange(subscriber->logged_poll_error, error) != error) std::fprintf(stderr, "furlong: %s\n", error);
@@ -176,7 +189,8 @@ bool store_if_present(const std::optional<Value>& value, Result* result) noexcep
   if constexpr (std::is_enum_v<Value>) {
     *result = static_cast<Result>(*value);
   } else {
-    *result = std::bit_cast<Result>(*value);
+    static_assert(sizeof(Result) == sizeof(Value));
+    std::memcpy(result, &*value, sizeof(Value));  // With std::bit_cast, a book would be copied twice.
   }
   return true;
 }
@@ -198,7 +212,11 @@ const char* furlong_format_price(int64_t price, char* text) noexcept {
 }
 
 FurlongSubscriber* furlong_subscriber_open(const FurlongSubscriberOptions* options, FurlongError* error) noexcept {
-  return create_handle<FurlongSubscriber>(error, [&] { return Subscriber(convert_options(options)); });
+  return catch_error(error, [&] {
+    const FurlongSubscriberOptions complete = read_options(options);
+    // NOLINTNEXTLINE(bugprone-unhandled-exception-at-new): catch_error handles it.
+    return new FurlongSubscriber{Subscriber(convert_options(&complete)), complete.handler_size};
+  });
 }
 
 void furlong_subscriber_close(FurlongSubscriber* subscriber) noexcept {
@@ -311,6 +329,16 @@ bool furlong_subscriber_get_fresh_user_value(const FurlongSubscriber* subscriber
   return store_if_present(subscriber->instance.get_fresh_user_value({instrument}, kind_index), value);
 }
 
+bool furlong_subscriber_get_fresh_book(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                       FurlongBook* book) noexcept {
+  return store_if_present(subscriber->instance.get_fresh_book({instrument}), book);
+}
+
+bool furlong_subscriber_get_last_book(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
+                                      FurlongBook* book) noexcept {
+  return store_if_present(subscriber->instance.get_last_book({instrument}), book);
+}
+
 bool furlong_subscriber_get_last_user_value(const FurlongSubscriber* subscriber, FurlongInstrument instrument,
                                             uint32_t kind_index, FurlongUserValue* value) noexcept {
   return store_if_present(subscriber->instance.get_last_user_value({instrument}, kind_index), value);
@@ -351,6 +379,29 @@ uint64_t furlong_subscriber_get_resume_position(const FurlongSubscriber* subscri
   const ReaderPosition position = subscriber->instance.get_resume_position();
   *epoch = std::bit_cast<FurlongEpoch>(position.epoch);
   return position.sequence;
+}
+
+size_t furlong_subscriber_get_resume_positions(const FurlongSubscriber* subscriber, FurlongPosition* positions,
+                                               size_t max_count) noexcept {
+  const std::vector<ReaderPosition> all_positions = subscriber->instance.get_resume_positions();
+  for (std::size_t index = 0; index < std::min(all_positions.size(), max_count); ++index)
+    positions[index] = std::bit_cast<FurlongPosition>(all_positions[index]);
+  return all_positions.size();
+}
+
+uint32_t furlong_subscriber_get_partition_count(const FurlongSubscriber* subscriber) noexcept {
+  return subscriber->instance.get_partition_count();
+}
+
+uint32_t furlong_subscriber_get_partition(const FurlongSubscriber* subscriber, FurlongInstrument instrument) noexcept {
+  return subscriber->instance.get_partition({instrument});
+}
+
+FurlongPartitionState furlong_subscriber_get_partition_state(const FurlongSubscriber* subscriber,
+                                                             uint32_t partition) noexcept {
+  const PartitionState state = subscriber->instance.get_partition_state(partition);
+  return {state.is_subscribed, static_cast<FurlongStatus>(state.status), std::bit_cast<FurlongEpoch>(state.epoch),
+          state.sequence, state.fresh_until_ns};
 }
 
 int64_t furlong_subscriber_get_max_age_ns(const FurlongSubscriber* subscriber) noexcept {

@@ -52,6 +52,7 @@ class InterruptibleTrace final : public Trace {
 FeedConfig get_input_config(const ConvertOptions& options) {
   FeedConfig feed = options.feed;
   feed.refresh_cycle_ns = options.refresh_cycle_ns;
+  feed.generator.book_depth = feed.book_depth;
   if (options.is_generated != (options.paths.size() == 1)) {
     throw std::invalid_argument("convert takes INPUT... OUTPUT, or --generate OUTPUT");
   }
@@ -170,9 +171,14 @@ void add_generator_options(CLI::App& command, GeneratorConfig& config) {
   };
   add_number("--seed", config.seed, "The same seed and options give the same feed");
   add_number("--instrument-count", config.instrument_count, "Instruments defined at the opening");
+  command
+      .add_option("--symbol-root", config.symbol_roots,
+                  "Precedes the id in a symbol; repeat it to take several in turn")
+      ->allow_extra_args(false);
   add_duration_option(command, "--duration", config.duration_ns, "Length of the feed; 0: no limit");
   add_number("--update-count", config.update_count, "Updates before any refresh is added; 0: no limit");
   add_number("--rate", config.rate, "Updates per second outside the burst intervals");
+  add_number("--min-opening-rate", config.min_opening_rate, "Updates per second of the opening, if --rate is lower");
   add_number("--burst-rate", config.burst_rate, "Updates per second inside them; 0: no burst intervals");
   add_duration_option(command, "--burst-period", config.burst_period_ns, "Time from one burst interval to the next");
   add_duration_option(command, "--burst-duration", config.burst_duration_ns,
@@ -207,6 +213,8 @@ void add_convert_command(CLI::App& app) {
   add_duration_option(command, "--replay-duration", feed.replay_duration_ns, "Scale scheduled times to this length");
   add_duration_option(command, "--refresh-cycle", options->refresh_cycle_ns,
                       "Restate every instrument once in this period");
+  command.add_option("--book-depth", feed.book_depth, "DBN and the generator: write books of this many levels a side")
+      ->check(CLI::Range(0U, kMaxBookDepth));
   command.add_flag("--fixed-records", options->has_fixed_records,
                    "Write uncompressed 48-byte records (version 1), which another program can map");
   add_input_options(command, *options, *generate);

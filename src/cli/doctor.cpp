@@ -9,6 +9,7 @@
 #include "cli/duration_option.hpp"
 #include "cli/host_selection.hpp"
 #include "config/config.hpp"
+#include "protocol/sites/host_view.hpp"
 
 namespace furlong {
 namespace {
@@ -37,7 +38,7 @@ Severity run_check(std::string_view name, const std::function<Finding()>& check)
 }
 
 Severity check_stream(const Config& config, const HostConfig& host) {
-  const ClusterConfig& cluster = config.cluster;
+  const ClusterConfig cluster = make_view(config.cluster, host, HostView::kSite);
   return std::max({
       run_check("configuration",
                 [&] {
@@ -52,6 +53,8 @@ Severity check_stream(const Config& config, const HostConfig& host) {
       run_check("feed sockets", [&] { return check_feed_sockets(config.feed, cluster, host); }),
       run_check("feed", [&] { return check_feed(config.feed, cluster, host); }),
       run_check("paths", [&] { return check_paths(cluster, host); }),
+      is_remote_gateway(config.cluster, host) ? run_check("link", [&] { return check_link(cluster, host); })
+                                              : Severity::kOk,
       run_check("wire format", [&] { return check_wire_format(cluster, host); }),
       run_check("authentication", [&] { return check_authentication(config, host); }),
       run_check("clock offset", [&] { return check_clock_offset(cluster, host); }),

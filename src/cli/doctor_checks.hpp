@@ -30,6 +30,8 @@ struct Finding {
 [[nodiscard]] Finding check_multicast(const ClusterConfig& cluster, const HostConfig& host, std::size_t group_index);
 // Reports what the host's running writer has measured.
 [[nodiscard]] Finding check_paths(const ClusterConfig& cluster, const HostConfig& host);
+// For a remote gateway.
+[[nodiscard]] Finding check_link(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_multicast_route(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host);
 [[nodiscard]] Finding check_authentication(const Config& config, const HostConfig& host);

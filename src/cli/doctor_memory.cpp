@@ -78,7 +78,8 @@ Finding check_shared_memory(const std::vector<const Config*>& streams, const Hos
     const ClusterConfig& cluster = config->cluster;
     required_bytes += get_segment_size({.max_instruments = cluster.max_instruments,
                                         .ring_slots = find_host(cluster, host.name).ring_slots,
-                                        .user_kind_count = cluster.user_kind_count});
+                                        .user_kind_count = cluster.user_kind_count,
+                                        .book_depth = cluster.book_depth});
     std::error_code error;
     const std::uintmax_t segment_bytes =
         std::filesystem::file_size(get_stream_path(host.directory, cluster.stream, ".segment"), error);

@@ -162,6 +162,28 @@ Finding check_paths(const ClusterConfig& cluster, const HostConfig& host) {
           "repair the path's interface, its network or the daemon at its other end; it is then used again by itself"};
 }
 
+// Such a receiver reads only the link's ports, to which each home gateway and the active remote one send announcements.
+Finding check_link(const ClusterConfig& cluster, const HostConfig& host) {
+  if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
+  const std::vector<ProcessStatistics> processes = read_statistics(host.directory, cluster.stream);
+  const ProcessStatistics* const writer = find_writer(processes);
+  if (writer == nullptr) return {kSkipped, "the host's receiver is not running"};
+  const auto read_datagram_count = [&] {
+    const std::vector<ProcessStatistics> later = read_statistics(host.directory, cluster.stream);
+    const auto process = std::ranges::find(later, writer->id, &ProcessStatistics::id);
+    return process != later.end() ? (*process->counters)[Counter::kDatagramsReceived].get() : 0;
+  };
+  const std::uint64_t first_count = read_datagram_count();
+  for (const std::int64_t end_ns = get_time_ns() + kSecondNs; get_time_ns() < end_ns;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    if (read_datagram_count() > first_count) return {kOk, "another gateway reaches this one"};
+  }
+  return {kError, "no other gateway has reached this one for 1 s",
+          fmt::format("start the receivers of the publishers' site's gateways, and allow the UDP ports from "
+                      "link_base_port={} between all gateways",
+                      cluster.link_base_port)};
+}
+
 Finding check_wire_format(const ClusterConfig& cluster, const HostConfig& host) {
   if (is_statistics_access_denied(host.directory, cluster.stream)) return {kSkipped, kAccessDeniedDetail};
   if (find_writer(read_statistics(host.directory, cluster.stream)) == nullptr)

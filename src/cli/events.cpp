@@ -5,6 +5,7 @@
 #include <limits>
 #include <memory>
 #include <nlohmann/json.hpp>
+#include <system_error>
 
 #include "cli/commands.hpp"
 #include "cli/host_selection.hpp"
@@ -101,8 +102,14 @@ void run_events(const EventsOptions& options) {
   if (options.recording_paths.empty()) {
     const std::vector<SegmentSelection> segments = list_selected_segments(options.segment);
     for (const SegmentSelection& segment : segments) {
-      for (Event& event : read_event_history(open_history_for_reader(segment.directory, segment.stream)))
-        events.push_back({std::move(event), segment.stream});
+      try {
+        for (Event& event : read_event_history(open_history_for_reader(segment.directory, segment.stream)))
+          events.push_back({std::move(event), segment.stream});
+      } catch (const std::system_error& error) {
+        // A partition that the host has never received has no history.
+        if (error.code() != std::errc::no_such_file_or_directory || segment.cluster.partition_rule.get_count() == 1)
+          throw;
+      }
       if (segments.size() > 1) stream_width = std::max({stream_width, segment.stream.size(), std::strlen("STREAM")});
     }
     if (segments.size() > 1) std::ranges::stable_sort(events, {}, &Event::start_time_ns);

@@ -57,7 +57,9 @@ void send_feed(PacedSource& source, FeedSender& sender, const FeedOptions& optio
 }
 
 void run_feed(const FeedOptions& options) {
-  Config config = load_config(options.config_path, options.stream);
+  const ClusterFile file = load_cluster_file(options.config_path);
+  const std::vector<const Config*> partitions = find_partitions(file, options.stream);
+  Config config = *partitions.front();
   FeedConfig& feed = config.feed;
   if (!options.file_path.empty()) feed.path = options.file_path;
   // Before the sender starts a session, which would supersede the real feed's.
@@ -73,9 +75,13 @@ void run_feed(const FeedOptions& options) {
                      .sends_refreshes = false,
                      .stream = options.stream,
                      .queues_updates = false});
+  sender.set_event_ends(EventEnds::kFlagged);
   const TraceUse use = options.should_exit_at_end ? TraceUse::kReplay : TraceUse::kEndlessReplay;
-  PacedSource source(make_trace(feed, config.cluster.max_instruments, use, config.cluster.max_age_ns),
-                     {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize});
+  const ClusterConfig& cluster = config.cluster;
+  PacedSource source(partitions.size() == 1
+                         ? make_stream_trace(feed, cluster, use)
+                         : make_trace(feed, get_feed_id_limit(feed, cluster), use, cluster.max_age_ns),
+                     {.start_time_ns = feed.start_time_ns, .max_message_size = kMaxMessageSize * partitions.size()});
   pin_thread(options.cpu, "--cpu");
   spdlog::info("sending {}", feed.path.empty() ? "generated prices" : escape_text(feed.path));
   send_feed(source, sender, options);
@@ -87,7 +93,8 @@ void add_feed_command(CLI::App& app) {
   const auto options = std::make_shared<FeedOptions>();
   CLI::App& command = *app.add_subcommand("feed", "Send the generator or a file to the publishers as a live UDP feed");
   command.add_option("config", options->config_path, "The cluster's TOML file")->required();
-  command.add_option("--stream", options->stream, "Default: the file's only stream");
+  command.add_option("--stream", options->stream,
+                     "A stream, or one partition as STREAM+INDEX. Default: the file's only stream");
   command.add_option("--file", options->file_path,
                      "Replaces feed.path. Without either, [feed] needs a key of the generator");
   command.add_option("--address", options->address, "Default: the first of feed.sender_addresses that is local");

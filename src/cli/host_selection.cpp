@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "config/config.hpp"
 #include "config/config_values.hpp"
+#include "core/stream_name.hpp"
+#include "segment/partition_file.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/address.hpp"
 
@@ -30,9 +33,9 @@ std::vector<std::string> list_streams(const std::string& directory) {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     const std::string stem = entry.path().stem();
-    if (entry.path().extension() == ".segment" && stem.starts_with(kPrefix)) {
+    const std::string extension = entry.path().extension();
+    if ((extension == ".segment" || extension == ".partitions") && stem.starts_with(kPrefix))
       streams.push_back(escape_text(stem.substr(kPrefix.size())));
-    }
   }
   if (error) throw std::system_error(error, "cannot read directory=" + directory);
   if (streams.empty()) {
@@ -40,8 +43,24 @@ std::vector<std::string> list_streams(const std::string& directory) {
         "directory={} has no segment; start the host's publisher or receiver, or pass --directory or --config",
         directory));
   }
-  std::ranges::sort(streams);
+  // A partition's segment is listed by itself only if no partition file covers it.
+  const std::set<std::string, std::less<>> names(streams.begin(), streams.end());
+  streams.clear();
+  std::ranges::copy_if(names, std::back_inserter(streams), [&](const std::string& name) {
+    return get_whole_stream_name(name) == name || !names.contains(get_whole_stream_name(name));
+  });
   return streams;
+}
+
+// One for each partition, whether or not the host receives it.
+void add_segments(std::vector<SegmentSelection>& segments, const SegmentSelection& stream) {
+  const std::optional<PartitionFile> file = PartitionFile::open_for_reader(stream.directory, stream.stream);
+  if (!file) return segments.push_back(stream);
+  for (std::uint32_t index = 0; index < file->get_rule().get_count(); ++index) {
+    SegmentSelection& segment = segments.emplace_back(stream);
+    segment.stream = get_partition_name(stream.stream, index);
+    segment.cluster.partition_rule = file->get_rule();
+  }
 }
 
 }  // namespace
@@ -58,8 +77,9 @@ const HostConfig& select_host(const ClusterConfig& cluster, const std::string& n
   if (local_names.size() == 1) return find_host(cluster, local_names.front());
   throw std::runtime_error(
       local_names.empty()
-          ? fmt::format(R"(this machine has the address of no host of {}; check hosts.address)",
-                        cluster.stream.empty() ? cluster.path : fmt::format(R"(stream "{}")", cluster.stream))
+          ? fmt::format(R"(this machine has the address of no host of {}; check hosts.address{})",
+                        cluster.stream.empty() ? cluster.path : fmt::format(R"(stream "{}")", cluster.stream),
+                        cluster.subnets.empty() ? "" : ", or give the machine exactly one address in a hosts.subnet")
           : fmt::format("several hosts are on this machine; pass --host with one of {}", fmt::join(local_names, ", ")));
 }
 
@@ -80,9 +100,13 @@ const Config& select_published_stream(const ClusterFile& file, const HostArgumen
 std::vector<const Config*> select_host_streams(const ClusterFile& file, const HostConfig& host,
                                                const HostArguments& arguments) {
   if (!arguments.stream.empty()) {
-    const Config& config = find_stream(file, arguments.stream);
-    static_cast<void>(find_host(config.cluster, host.name));
-    return {&config};
+    std::vector<const Config*> partitions = find_partitions(file, arguments.stream);
+    const std::vector<const Config*> taken = list_host_streams(file, host.name, Role::kReader);
+    const Config* const first = partitions.front();
+    std::erase_if(partitions, [&](const Config* config) { return std::ranges::count(taken, config) == 0; });
+    if (!partitions.empty()) return partitions;
+    static_cast<void>(find_host(first->cluster, host.name));  // Its error names the stream's hosts.
+    return {first};
   }
   std::vector<const Config*> streams = list_host_streams(file, host.name, Role::kReader);
   if (streams.empty()) throw ConfigError(fmt::format(R"({}: host "{}" takes no stream)", file.shared.path, host.name));
@@ -106,11 +130,12 @@ std::vector<SegmentSelection> list_selected_segments(const SegmentSelection& sel
   if (arguments.config_path.empty()) {
     const std::string directory = resolve_segment_directory(selection.directory);
     for (const std::string& stream : arguments.stream.empty() ? list_streams(directory) : std::vector{arguments.stream})
-      segments.push_back({stream, directory, arguments});
+      add_segments(segments, {stream, directory, arguments});
     return segments;
   }
   const ClusterFile file = load_cluster_file(arguments.config_path);
-  const ClusterConfig& cluster = (arguments.stream.empty() ? file.shared : find_stream(file, arguments.stream)).cluster;
+  const ClusterConfig& cluster =
+      (arguments.stream.empty() ? file.shared : *find_partitions(file, arguments.stream).front()).cluster;
   // Any host of a cluster on loopback has the same prices, so a reader need not name one.
   const bool uses_last_host = arguments.host_name.empty() && is_loopback_address(cluster.hosts.back().address);
   const HostConfig& host = uses_last_host ? cluster.hosts.back() : select_host(cluster, arguments.host_name);
@@ -124,7 +149,11 @@ void resolve_segment_selection(SegmentSelection& selection) {
   selection = segments.front();
   if (segments.size() == 1) return;
   std::vector<std::string> names;
-  std::ranges::transform(segments, std::back_inserter(names), &SegmentSelection::stream);
+  names.reserve(segments.size());
+  for (const SegmentSelection& segment : segments) names.emplace_back(get_whole_stream_name(segment.stream));
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  selection.stream = names.front();
+  if (names.size() == 1) return;
   throw std::runtime_error(fmt::format("directory={} has several streams; pass --stream with one of {}",
                                        selection.directory, fmt::join(names, ", ")));
 }

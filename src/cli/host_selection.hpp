@@ -34,14 +34,15 @@ struct SegmentSelection {
   std::string stream;
   std::string directory;
   HostArguments host;
-  ClusterConfig cluster;  // Has no hosts without --config.
+  ClusterConfig cluster;  // Has only its partition_rule without --config.
 };
 void add_segment_options(CLI::App& command, SegmentSelection& selection,
                          const char* stream_help = "Default: the host's only stream");
 
 // One for the selected stream, or else for each of the host or of the directory. Each has its stream and directory.
+// A stream with partitions gives one for each of them.
 [[nodiscard]] std::vector<SegmentSelection> list_selected_segments(const SegmentSelection& selection);
-// The same for a command that needs exactly one.
+// The same for a command that needs exactly one stream, which can have partitions.
 void resolve_segment_selection(SegmentSelection& selection);
 
 }  // namespace furlong

@@ -12,6 +12,7 @@
 #include "cli/daemon_command.hpp"
 #include "cli/daemon_monitor.hpp"
 #include "cli/host_selection.hpp"
+#include "node/idle.hpp"
 #include "node/node.hpp"
 #include "node/stream_pool.hpp"
 
@@ -43,6 +44,7 @@ void run_node(Role role, const ClusterFile& file, const HostArguments& arguments
               const std::atomic<bool>& is_stop_requested) {
   const Config& config = file.shared;
   const HostConfig& host = select_host(config.cluster, arguments.host_name);
+  raise_daemon_priority(host);
   if (file.has_stream_tables()) return run_stream_pool(role, file, host, is_stop_requested);
   if (role == Role::kRecovery && !host.is_recovery) {
     throw ConfigError(fmt::format(R"({}: host "{}" does not have the role "recovery")", config.path, host.name));

@@ -6,6 +6,7 @@
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
 #include "node/feed_publisher.hpp"
+#include "node/idle.hpp"
 
 namespace furlong {
 namespace {
@@ -21,6 +22,7 @@ void run_publisher(const ClusterFile& file, const HostArguments& arguments,
     throw ConfigError(config.path +
                       R"(: `furlong publisher` needs a [feed] table with source = "udp", "file" or "generator")");
   }
+  raise_daemon_priority(host);
   FeedPublisher publisher(config, host);
   DaemonMonitor monitor(config, host, Role::kPublisher, [&] { publisher.maintain_feed(); });
   publisher.start();

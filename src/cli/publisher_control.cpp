@@ -65,16 +65,29 @@ const HostConfig& select_publisher(const ClusterConfig& cluster, const std::stri
   return standby_host != nullptr ? *standby_host : find_publisher_host(cluster, select_host(cluster, name).name);
 }
 
-ClusterConfig load_cluster(const HostArguments& arguments) {
-  return select_published_stream(load_cluster_file(arguments.config_path), arguments).cluster;
+// Calls `control` for each selected partition, also if it fails for an earlier one.
+void control_partitions(const ControlOptions& options, void (*control)(const ClusterConfig&, const ControlOptions&)) {
+  const ClusterFile file = load_cluster_file(options.host.config_path);
+  std::vector<const Config*> configs;
+  if (!options.host.stream.empty() || file.streams.size() == file.streams.front().cluster.partition_rule.get_count())
+    configs = find_partitions(file, options.host.stream);
+  if (configs.size() <= 1) return control(select_published_stream(file, options.host).cluster, options);
+  std::vector<std::string> errors;
+  for (const Config* config : configs) {
+    try {
+      control(config->cluster, options);
+    } catch (const std::runtime_error& error) {
+      errors.push_back(fmt::format("stream {}: {}", config->cluster.stream, error.what()));
+    }
+  }
+  if (!errors.empty()) throw std::runtime_error(fmt::format("{}", fmt::join(errors, "\n")));
 }
 
 std::string describe_publisher(const ClusterConfig& cluster, const HostConfig& host) {
   return cluster.shares_ports() ? fmt::format("stream {}: host {}", cluster.stream, host.name) : "host " + host.name;
 }
 
-void run_handover(const ControlOptions& options) {
-  const ClusterConfig cluster = load_cluster(options.host);
+void run_handover(const ClusterConfig& cluster, const ControlOptions& options) {
   if (!has_standby_host(cluster)) {
     throw ConfigError(fmt::format("{}: a handover needs a second publisher host", options.host.config_path));
   }
@@ -91,8 +104,7 @@ void run_handover(const ControlOptions& options) {
   fmt::print("{} handed over, and is now a standby\n", describe_publisher(cluster, host));
 }
 
-void run_feed_reset(const ControlOptions& options) {
-  const ClusterConfig cluster = load_cluster(options.host);
+void run_feed_reset(const ClusterConfig& cluster, const ControlOptions& options) {
   const HostConfig& host = select_publisher(cluster, options.host.host_name);
   if (!send_and_await_change(cluster, host, kFeedResetRequest, Counter::kFeedResets, options.timeout_ns)) {
     throw std::runtime_error(
@@ -111,7 +123,7 @@ void add_handover_command(CLI::App& app) {
       *app.add_subcommand("handover", "Make the active publisher on this machine hand over to a standby");
   add_host_arguments(command, options->host, kPublishedStreamHelp);
   add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the standby");
-  command.callback([options] { run_handover(*options); });
+  command.callback([options] { control_partitions(*options, run_handover); });
 }
 
 void add_reset_feed_command(CLI::App& app) {
@@ -120,7 +132,7 @@ void add_reset_feed_command(CLI::App& app) {
       "reset-feed", "Make every host forget its prices and feed position, after a feed conflict or a wrong session");
   add_host_arguments(command, options->host, kPublishedStreamHelp);
   add_duration_option(command, "--timeout", options->timeout_ns, "How long to wait for the publisher");
-  command.callback([options] { run_feed_reset(*options); });
+  command.callback([options] { control_partitions(*options, run_feed_reset); });
 }
 
 }  // namespace furlong

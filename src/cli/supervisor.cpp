@@ -151,8 +151,8 @@ Supervisor::Supervisor(std::int64_t watchdog_timeout_ns, StopMode stop_mode)
 
 Supervisor::~Supervisor() {
   for (const Service& service : services_) {
+    send_signal(service, SIGCONT);  // First: at the exit, it would discard the SIGSTOP that LeakSanitizer waits for.
     send_signal(service, stop_signal_);
-    send_signal(service, SIGCONT);
   }
   const std::int64_t deadline_ns = get_time_ns() + kStopTimeoutNs;
   while (reap_children() && get_time_ns() < deadline_ns) {

@@ -47,12 +47,13 @@ class PricePrinter {
   }
   void on_gap(const Gap& gap) {
     for (PrintState& state : print_states_) state.last_state.reset();
-    fmt::print("# gap: cause={} epoch={} first_sequence={} last_sequence={}\n", get_name(gap.cause), gap.epoch.counter,
-               gap.first_sequence,
+    fmt::print("# gap: {}cause={} epoch={} first_sequence={} last_sequence={}\n", format_partition(gap.partition),
+               get_name(gap.cause), gap.epoch.counter, gap.first_sequence,
                gap.last_sequence == kUnknownSequence ? "unknown" : std::to_string(gap.last_sequence));
   }
   void on_snapshot(const Snapshot& snapshot) {
-    fmt::print("# snapshot: epoch={} sequence={}\n", snapshot.epoch.counter, snapshot.sequence);
+    fmt::print("# snapshot: {}epoch={} sequence={}\n", format_partition(snapshot.partition), snapshot.epoch.counter,
+               snapshot.sequence);
     for (const InstrumentHandle instrument : snapshot.changed_instruments) mark_changed(instrument, false);
   }
   void on_status(Status status) const {
@@ -68,10 +69,8 @@ class PricePrinter {
     changed_instruments_.clear();
   }
   void print_undefined_symbols() const {
-    for (std::uint32_t index = 0; !options_.symbols.empty() && index < subscriber_.get_instrument_count(); ++index) {
-      if (subscriber_.get_last_state({index}).is_defined != 0) continue;
-      fmt::print("# the feed has not defined symbol {}\n", escape_text(subscriber_.get_symbol({index})));
-    }
+    for (const std::string& symbol : subscriber_.get_undefined_symbols())
+      fmt::print("# the feed has not defined symbol {}\n", escape_text(symbol));
   }
   [[nodiscard]] bool is_finished() const {
     return line_count_ >= options_.max_line_count && options_.max_line_count != 0;
@@ -83,6 +82,9 @@ class PricePrinter {
     std::optional<InstrumentState> last_state;  // As printed. Empty if the next one is printed even if it is equal.
   };
 
+  [[nodiscard]] std::string format_partition(std::uint32_t partition) const {
+    return subscriber_.get_partition_count() > 1 ? fmt::format("partition={} ", partition) : "";
+  }
   void mark_changed(InstrumentHandle instrument, bool is_refresh) {
     if (instrument.index >= print_states_.size()) print_states_.resize(instrument.index + 1);
     PrintState& state = print_states_[instrument.index];
@@ -135,7 +137,7 @@ void run_tail(TailOptions& options) {
     subscriber.poll(printer);
     const std::int64_t now_ns = get_time_ns();
     if (options.duration_ns != 0 && now_ns - start_ns >= options.duration_ns) break;
-    if (now_ns >= next_print_ns && subscriber.get_sequence() != 0) {
+    if (now_ns >= next_print_ns && (subscriber.get_sequence() != 0 || subscriber.get_partition_count() > 1)) {
       printer.print_changes();
       next_print_ns = now_ns + options.interval_ns;
     }

@@ -4,14 +4,17 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <filesystem>
 #include <memory>
 #include <sstream>
+#include <utility>
 
 #include "cli/commands.hpp"
 #include "cli/duration_option.hpp"
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
 #include "cli/top_report.hpp"
+#include "core/stream_name.hpp"
 #include "segment/segment_provider.hpp"
 
 namespace furlong {
@@ -31,6 +34,11 @@ HostSample take_sample(const SegmentSelection& segment) {
   return {view ? std::optional(view->get_geometry()) : std::nullopt,
           view ? read_head_with_retries(*view) : std::nullopt, get_time_ns(),
           read_statistics(segment.directory, segment.stream)};
+}
+
+bool has_partition_file(const SegmentSelection& segment) {
+  const std::string stream(get_whole_stream_name(segment.stream));
+  return std::filesystem::exists(get_stream_path(segment.directory, stream, ".partitions"));
 }
 
 // Replaces the terminal's contents with as many lines as fit.
@@ -61,7 +69,8 @@ void run_top(const TopOptions& options) {
   if (options.is_json) return print_json(segments);
   std::vector<HostSample> samples;
   std::ranges::transform(segments, std::back_inserter(samples), take_sample);
-  if (std::ranges::none_of(samples, [](const HostSample& sample) { return sample.geometry.has_value(); })) {
+  if (std::ranges::none_of(samples, [](const HostSample& sample) { return sample.geometry.has_value(); }) &&
+      std::ranges::none_of(segments, has_partition_file)) {
     throw std::runtime_error(
         fmt::format("no segment: path={}; start the host's publisher or receiver",
                     get_stream_path(segments.front().directory, segments.front().stream, ".segment")));
@@ -75,10 +84,12 @@ void run_top(const TopOptions& options) {
     std::string report;
     for (std::size_t index = 0; index < segments.size(); ++index) {
       const SegmentSelection& segment = segments[index];
-      HostSample current = take_sample(segment);
+      const HostSample previous = std::exchange(samples[index], take_sample(segment));
+      const HostSample& current = samples[index];
+      const bool is_unused = !current.geometry && current.processes.empty() && has_partition_file(segment);
       report += fmt::format("{}stream {}  directory {}\n{}", index == 0 ? "" : "\n", segment.stream, segment.directory,
-                            format_host_report(segment.cluster, samples[index], current));
-      samples[index] = std::move(current);
+                            is_unused ? "not received: the host takes this partition while a reader needs it\n"
+                                      : format_host_report(segment.cluster, previous, current));
     }
     if (is_redrawn) {
       redraw_terminal(report);

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <numeric>
 
+#include "cli/stage_report.hpp"
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "furlong/events.hpp"
@@ -22,25 +22,6 @@ std::string format_rate(std::uint64_t count, std::int64_t elapsed_ns) {
   const double rate = static_cast<double>(count) * kSecondNs / static_cast<double>(elapsed_ns);
   if (rate >= 1e6) return fmt::format("{:.2f}M", rate / 1e6);
   return rate >= 1e4 ? fmt::format("{:.1f}k", rate / 1e3) : fmt::format("{:.0f}", rate);
-}
-
-// The upper bound of the bucket that holds the quantile of the latencies recorded between the two samples.
-std::optional<std::int64_t> find_latency_ns(const Counters& previous, const Counters& current, double quantile) {
-  std::array<std::uint64_t, Counters::kLatencyBucketCount> counts{};
-  for (std::size_t index = 0; index < counts.size(); ++index) {
-    counts[index] = current.latency_buckets[index].get() - previous.latency_buckets[index].get();
-  }
-  std::partial_sum(counts.begin(), counts.end(), counts.begin());
-  if (counts.back() == 0) return std::nullopt;
-  const auto bucket = std::ranges::find_if(counts, [&](std::uint64_t count) {
-    return static_cast<double>(count) >= quantile * static_cast<double>(counts.back());
-  });
-  return std::int64_t{1} << (bucket - counts.begin());
-}
-
-std::string format_latency(const Counters& previous, const Counters& current, double quantile) {
-  const std::optional<std::int64_t> latency_ns = find_latency_ns(previous, current, quantile);
-  return latency_ns ? "<" + format_duration(*latency_ns) : "-";
 }
 
 // A reader that is live now but was stale during the interval keeps its reason.
@@ -70,8 +51,10 @@ std::string format_reader(const ProcessStatistics& reader, const HostSample& pre
                                       : get_name(static_cast<Status>(after[Counter::kReaderStatus].get()));
   return fmt::format(kReaderRow, escape_text(reader.name), reader.process_id, status, format_lag(after, current.head),
                      format_rate(update_count, current.time_ns - previous.time_ns), after[Counter::kGaps].get(),
-                     after[Counter::kStaleTransitions].get(), format_latency(before, after, 0.5),
-                     format_latency(before, after, 0.99), format_latency(before, after, 0.999),
+                     after[Counter::kStaleTransitions].get(),
+                     format_quantile(before.latency_buckets, after.latency_buckets, 0.5),
+                     format_quantile(before.latency_buckets, after.latency_buckets, 0.99),
+                     format_quantile(before.latency_buckets, after.latency_buckets, 0.999),
                      describe_stale_reason(reason, before, after));
 }
 
@@ -94,8 +77,16 @@ std::string format_segment(const HostSample& previous, const HostSample& current
       reason != StaleReason::kNone ? fmt::format("  STALE: {}", get_name(reason)) : "");
 }
 
+std::string format_counter(const ClusterConfig& cluster, std::string_view name, std::uint64_t value) {
+  if (name.ends_with("_ns"))
+    return fmt::format(" {}={}", name.substr(0, name.rfind('_')), format_duration(static_cast<std::int64_t>(value)));
+  if (name.ends_with("_address"))
+    return fmt::format(" {}={}", name, describe_host_address(cluster, static_cast<std::uint32_t>(value)));
+  return fmt::format(" {}={}", name, value);
+}
+
 // The counters that are not zero, wrapped at kLineWidth.
-std::string format_counters(const ProcessStatistics& daemon) {
+std::string format_counters(const ClusterConfig& cluster, const ProcessStatistics& daemon) {
   std::string text;
   std::string line = " ";
   for (const CounterDescription& description : get_counter_descriptions()) {
@@ -103,10 +94,7 @@ std::string format_counters(const ProcessStatistics& daemon) {
     if (value == 0 || description.counter == Counter::kOtherWireFormatAddress ||
         is_maintained_by(description, Role::kReader))
       continue;
-    const std::string_view name = description.name;
-    const std::string item = name.ends_with("_ns") ? fmt::format(" {}={}", name.substr(0, name.rfind('_')),
-                                                                 format_duration(static_cast<std::int64_t>(value)))
-                                                   : fmt::format(" {}={}", name, value);
+    const std::string item = format_counter(cluster, description.name, value);
     if (line.size() + item.size() > kLineWidth) text += std::exchange(line, " ") + "\n";
     line += item;
   }
@@ -141,15 +129,14 @@ std::string format_daemon(const ClusterConfig& cluster, const ProcessStatistics&
   if (is_stalled(counters)) state = "  stalled";
   const std::string mismatch = describe_wire_format_mismatch(cluster, counters);
   return fmt::format("\n{} {}  pid {}{}\n{}{}{}", get_name(daemon.role), escape_text(daemon.name), daemon.process_id,
-                     state, mismatch.empty() ? "" : "  " + mismatch + "\n", format_counters(daemon),
+                     state, mismatch.empty() ? "" : "  " + mismatch + "\n", format_counters(cluster, daemon),
                      format_requesting_hosts(cluster, counters));
 }
 
 // Since the reader attached.
 void add_reader_totals(nlohmann::ordered_json& entry, const Counters& counters) {
-  static const auto kZeroCounters = std::make_unique<Counters>();
   for (const auto& [name, quantile] : {std::pair("p50_ns", 0.5), {"p99_ns", 0.99}, {"p999_ns", 0.999}}) {
-    const std::optional<std::int64_t> latency_ns = find_latency_ns(*kZeroCounters, counters, quantile);
+    const std::optional<std::int64_t> latency_ns = find_quantile_ns({}, counters.latency_buckets, quantile);
     entry["latency"][name] = latency_ns ? nlohmann::ordered_json(*latency_ns) : nullptr;
   }
   for (std::size_t index = 1; index < kStaleReasonCount; ++index) {
@@ -170,6 +157,9 @@ std::string format_host_report(const ClusterConfig& cluster, const HostSample& p
       readers += format_reader(process, previous, current);
     } else {
       daemons += format_daemon(cluster, process);
+      const auto match = std::ranges::find(previous.processes, process.id, &ProcessStatistics::id);
+      if (match != previous.processes.end())
+        daemons += format_stages(*match->counters, *process.counters, current.time_ns - previous.time_ns);
     }
   }
   return fmt::format(
@@ -190,6 +180,7 @@ void add_processes_json(nlohmann::ordered_json& document, const std::string& str
           get_name(diagnose_reader(*process.counters, find_writer(processes) != nullptr, get_time_ns()));
       add_reader_totals(entry, *process.counters);
     }
+    if (process.role != Role::kReader) add_stages_json(entry, *process.counters);
     if (process.role == Role::kPublisher) entry["readiness"] = get_name(get_readiness(*process.counters));
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (!is_maintained_by(description, process.role)) continue;

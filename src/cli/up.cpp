@@ -12,7 +12,9 @@
 #include "config/config.hpp"
 #include "config/config_authentication.hpp"
 #include "config/host_list.hpp"
+#include "core/stream_name.hpp"
 #include "node/logging.hpp"
+#include "node/partition_demand.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/address.hpp"
 
@@ -60,7 +62,10 @@ ServiceDefinition define_service(const std::string& command, const ClusterFile& 
     add_option("--host", host->name);
     service.identity = format_address(host->address);  // A removal shifts the default addresses.
   }
-  if (stream != nullptr && file.has_stream_tables()) add_option("--stream", stream->cluster.stream);
+  if (stream != nullptr && file.has_stream_tables()) {
+    const std::string& name = stream->cluster.stream;
+    add_option("--stream", host != nullptr ? name : std::string(get_whole_stream_name(name)));
+  }
   service.arguments.insert(service.arguments.end(), {"--", file.shared.path});
   return service;
 }
@@ -84,7 +89,8 @@ std::vector<ServiceDefinition> define_host_services(const ClusterFile& file, con
 std::vector<ServiceDefinition> define_feed_services(const ClusterFile& file, const UpOptions& options) {
   std::vector<ServiceDefinition> services;
   for (const Config& config : file.streams) {
-    if (is_feed_supervised(config, options)) services.push_back(define_service("feed", file, nullptr, &config));
+    if (config.cluster.partition_index == 0 && is_feed_supervised(config, options))
+      services.push_back(define_service("feed", file, nullptr, &config));
   }
   return services;
 }
@@ -95,12 +101,13 @@ ClusterFile reload_file(const ClusterFile& running, const UpOptions& options) {
   ClusterFile file = load_cluster_file(running.shared.path);
   if (file.has_stream_tables() != running.has_stream_tables())
     throw ConfigError("the file changed between `stream` and [[streams]], which needs a restart");
+  for (const Config& config : running.streams) require_same_partitions(config.cluster, file);
   for (Config& config : file.streams) {
     const auto previous = std::ranges::find_if(running.streams, [&](const Config& other) {
       return !file.has_stream_tables() || other.cluster.stream == config.cluster.stream;
     });
     if (previous == running.streams.end()) continue;
-    static_cast<void>(merge_host_lists(previous->cluster, config.cluster));
+    require_reloadable(previous->cluster, config.cluster);
     if (options.host_names.empty()) require_same_publishers(previous->cluster, config.cluster);
     std::vector<HostConfig> hosts = config.cluster.hosts;
     config = *previous;
@@ -178,7 +185,10 @@ void run_up(const UpOptions& options) {
   const SegmentSet segments = supervise_cluster(file, options);
   if (segments.empty()) return;
   // Segments are memory, and files or directories of this user would keep another user from running the cluster.
-  for (const auto& [directory, stream] : segments) remove_unused_stream_files(directory, stream);
+  for (const auto& [directory, stream] : segments) {
+    remove_unused_stream_files(directory, stream);
+    remove_unused_partition_file(directory, std::string(get_whole_stream_name(stream)));
+  }
   // The event histories stay, so whoever could have created a directory may use it.
   for (const std::filesystem::path directory : created_directories) {
     std::error_code error;
@@ -191,7 +201,8 @@ void run_up(const UpOptions& options) {
 
 void add_up_command(CLI::App& app) {
   const auto options = std::make_shared<UpOptions>();
-  CLI::App& command = *app.add_subcommand("up", "Run a whole cluster on this machine, and restart what dies");
+  CLI::App& command =
+      *app.add_subcommand("up", "Run a whole cluster on this machine, and restart each daemon that exits");
   command.add_option("config", options->config_path, "The cluster's TOML file")->required();
   command.add_option("--host", options->host_names, "Run only this host; may be repeated")->allow_extra_args(false);
   add_duration_option(command, "--watchdog", options->watchdog_timeout_ns, "Kill a daemon that is frozen this long",

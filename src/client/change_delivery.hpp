@@ -6,6 +6,7 @@
 
 #include "client/change_queue.hpp"
 #include "client/instrument_table.hpp"
+#include "core/no_time.hpp"
 
 namespace furlong {
 
@@ -47,7 +48,7 @@ class ChangeDelivery {
     if (end_ns_ == kNoTimeNs) {
       queue_.begin_delivery(batch_);
       if (queue_.get_size() > 1) now_ns = batch_.clock();
-      end_ns_ = now_ns + std::min(kMaxDurationNs, batch_.max_age_ns / 8);
+      end_ns_ = now_ns + std::min(kMaxDurationNs, batch_.max_age_ns / 8) / batch_.sharing_count;
     }
     if (queue_.get_size() == 0 || now_ns > end_ns_) return false;
     queue_.pop(batch_);

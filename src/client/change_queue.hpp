@@ -13,7 +13,7 @@ namespace furlong {
 // first undelivered update, so a busy instrument cannot delay another by more than one callback.
 //
 // A round lasts while the subscriber's deadline and its open event are unchanged. Repeating a change within its round
-// would give the program nothing new, and could go on forever, so a repetition is deferred to a later round.
+// would give the program nothing new, and could repeat forever, so a repetition is deferred to a later round.
 class ChangeQueue {
  public:
   // Handles must be below instrument_count. It allocates only if that exceeds every earlier value.

@@ -6,6 +6,39 @@ namespace furlong {
 
 using detail::PollStep;
 
+HistoryReader::HistoryReader(const SubscriberOptions& options, const ReaderPosition& start_after,
+                             InstrumentTable& table)
+    : table_(table),
+      replay_(options.recording ? options.recording->start_replay(options.stream, start_after) : nullptr),
+      position_(start_after),
+      stage_(start_after.epoch != Epoch{} ? Stage::kWaiting : Stage::kDone) {
+  if (replay_) stage_ = Stage::kReplaying;
+}
+
+PollStep HistoryReader::replay_next(const SegmentView& view, detail::PollBatch& batch, std::int64_t now_ns) noexcept {
+  using enum RecordingReplay::Result;
+  RecordingReplay::Result result = replay_->read_next(table_, batch);
+  // The program can have unsubscribed since the block was read.
+  while (result == kUpdate && !table_.is_followed(batch.past_delivery.instrument.index))
+    result = replay_->read_next(table_, batch);
+  if (result == kUpdate) {
+    batch.is_event_end_due = batch.past_delivery.is_event_end;
+    return PollStep::kPastUpdate;
+  }
+  if (result != kAtEnd) return result == kGap ? PollStep::kGap : PollStep::kDone;
+  const std::optional<StreamState> head = view.read_head();
+  if (!head) return PollStep::kDone;
+  position_ = replay_->get_position();
+  view_ = view;
+  end_ = *head;
+  join_deadline_ns_ = join_deadline_ns_.value_or(now_ns + kJoinTimeoutNs);
+  if (!find_start() || now_ns >= *join_deadline_ns_) {
+    stage_ = Stage::kWaiting;
+    replay_.reset();
+  }
+  return PollStep::kDone;
+}
+
 bool HistoryReader::is_ahead_of(const SegmentView& view) const noexcept {
   if (stage_ != Stage::kWaiting) return false;
   const std::optional<StreamState> head = view.read_head();

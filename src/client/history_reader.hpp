@@ -1,27 +1,38 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "client/instrument_table.hpp"
+#include "client/recording_replay.hpp"
+#include "furlong/subscriber.hpp"
 #include "segment/segment_view.hpp"
 
 namespace furlong {
 
-// Delivers the ring's updates between SubscriberOptions::start_after and the subscriber's first snapshot.
+// Delivers the updates between SubscriberOptions::start_after and the subscriber's first snapshot: those of the
+// recording, if there is one, and then those of the ring.
 //
 // Invariant: every subscribed update after start_after and up to position_ has been delivered once. When reading ends,
 // position_ is the snapshot's, or one gap has reported the rest. The snapshot already includes these updates, so they
 // change no state, and none is fresh.
 class HistoryReader {
  public:
-  HistoryReader(const ReaderPosition& start_after, const InstrumentTable& table) noexcept
-      : table_(table), position_(start_after), stage_(start_after.epoch != Epoch{} ? Stage::kWaiting : Stage::kDone) {}
+  // Throws std::runtime_error if it cannot open options.recording.
+  HistoryReader(const SubscriberOptions& options, const ReaderPosition& start_after, InstrumentTable& table);
+
+  // No snapshot may be taken meanwhile.
+  [[nodiscard]] bool is_replaying() const noexcept { return stage_ == Stage::kReplaying; }
+  // As read_next, for the recording. The replay ends when the ring of `view` continues it, or cannot be expected to.
+  [[nodiscard]] detail::PollStep replay_next(const SegmentView& view, detail::PollBatch& batch,
+                                             std::int64_t now_ns) noexcept;
 
   // True if a snapshot of `view` could precede start_after, and so repeat updates.
   [[nodiscard]] bool is_ahead_of(const SegmentView& view) const noexcept;
   // Empty once the history has ended.
   [[nodiscard]] std::optional<ReaderPosition> find_position() const noexcept {
+    if (stage_ == Stage::kReplaying) return replay_->get_position();
     return stage_ != Stage::kDone ? std::optional(position_) : std::nullopt;
   }
   // Follows each snapshot, which is as of `state`. False unless it is the first one after start_after.
@@ -32,15 +43,19 @@ class HistoryReader {
 
  private:
   static constexpr std::uint64_t kRecordsPerPoll = 256;
+  // From the first time that the recording ends before the ring begins. A supervised recorder restarts within it.
+  static constexpr std::int64_t kJoinTimeoutNs = 2 * kSecondNs;
 
-  enum class Stage : std::uint8_t { kWaiting, kReading, kDone };
+  enum class Stage : std::uint8_t { kReplaying, kWaiting, kReading, kDone };
 
   [[nodiscard]] std::optional<GapCause> find_start() noexcept;
   [[nodiscard]] std::uint32_t find_handle(const Update& update) const noexcept;
   [[nodiscard]] bool is_event_end(const Update& update) const noexcept;
   [[nodiscard]] detail::PollStep report_rest(GapCause cause, detail::PollBatch& batch) noexcept;
 
-  const InstrumentTable& table_;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
+  InstrumentTable& table_;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
+  std::unique_ptr<RecordingReplay> replay_;
+  std::optional<std::int64_t> join_deadline_ns_;
   ReaderPosition position_;
   Stage stage_;
   SegmentView view_;

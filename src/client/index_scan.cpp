@@ -27,7 +27,7 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
   std::uint64_t block = begin - begin % kKeysPerIndexBlock;
   for (; block < end; block += kKeysPerIndexBlock) {
     view.prefetch_index_block(block + kKeyPrefetchDistance);
-    const IndexBlock keys = view.load_index_block(block);
+    const IndexBlock keys = view.load_index_block<Filter::kWidth>(block);
     std::uint64_t matches = Filter::match_keys(needed_keys, keys);
     if (block < begin) matches &= ~std::uint64_t{0} << (begin - block);
     for (; matches != 0; matches &= matches - 1) {
@@ -48,10 +48,10 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
 }
 
 #if defined(__x86_64__)
-[[gnu::target("avx2"), gnu::flatten]] IndexScan scan_with_gather(const SegmentView& view, const InstrumentTable& table,
-                                                                 std::uint64_t begin,
-                                                                 std::span<std::uint64_t> indexes) noexcept {
-  return scan_with_filter<GatherKeyFilter>(view, table, begin, indexes);
+[[gnu::target("avx2"), gnu::flatten]] IndexScan scan_with_avx2(const SegmentView& view, const InstrumentTable& table,
+                                                               std::uint64_t begin,
+                                                               std::span<std::uint64_t> indexes) noexcept {
+  return scan_with_filter<Avx2KeyFilter>(view, table, begin, indexes);
 }
 #endif
 
@@ -60,7 +60,7 @@ IndexScan scan_with_filter(const SegmentView& view, const InstrumentTable& table
 IndexScan scan_index(const SegmentView& view, const InstrumentTable& table, std::uint64_t begin,
                      std::span<std::uint64_t> indexes) noexcept {
 #if defined(__x86_64__)
-  if (GatherKeyFilter::is_supported()) return scan_with_gather(view, table, begin, indexes);
+  if (Avx2KeyFilter::is_supported()) return scan_with_avx2(view, table, begin, indexes);
 #endif
   return scan_with_filter<PortableKeyFilter>(view, table, begin, indexes);
 }

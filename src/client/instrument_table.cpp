@@ -17,7 +17,7 @@ constexpr std::size_t kUnlimitedStepCount = UINT32_MAX;
 // Page faults would put a subscriber milliseconds behind the definitions that open a session, and lengthen its first
 // snapshot. Up to the default max_instruments, a limit keeps it under 16 MB; a larger setting is expected to be used.
 std::size_t choose_prefaulted_count(std::size_t capacity) noexcept {
-  constexpr std::size_t kDefaultCapacity = 131'072;
+  constexpr std::size_t kDefaultCapacity = InstrumentTable::kDefaultCapacity;
   return capacity > kDefaultCapacity ? capacity : std::min(capacity, kDefaultCapacity / 2);
 }
 
@@ -52,8 +52,10 @@ InstrumentTable::InstrumentTable(bool is_filtered, std::size_t symbol_count) : i
   advance_growth(kUnlimitedStepCount);
 }
 
-void InstrumentTable::reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count) {
-  if (user_values_.get_kind_count() != user_kind_count) user_values_ = {instruments_.capacity(), user_kind_count};
+void InstrumentTable::reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count,
+                                  std::uint32_t book_depth) {
+  if (!user_values_.has_shape(user_kind_count, book_depth))
+    user_values_ = {instruments_.capacity(), user_kind_count, book_depth};
   if (!is_filtered_ && max_instruments > capacity_) {
     begin_growth(max_instruments);
     advance_growth(kUnlimitedStepCount);

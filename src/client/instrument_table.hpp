@@ -16,12 +16,13 @@ namespace furlong {
 class InstrumentTable {
  public:
   static constexpr std::uint32_t kNone = 0xFFFF'FFFF;
+  static constexpr std::size_t kDefaultCapacity = 131'072;  // The default max_instruments.
 
   // With is_filtered it follows no symbol at first, and has room for more than symbol_count.
   InstrumentTable(bool is_filtered, std::size_t symbol_count);
 
   // Allocates for a segment with this many ids, so that the data path does not, and removes all bindings.
-  void reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0);
+  void reserve_ids(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0, std::uint32_t book_depth = 0);
 
   [[nodiscard]] bool is_filtered() const noexcept { return is_filtered_; }
   [[nodiscard]] std::span<detail::SubscribedInstrument> get_instruments() noexcept { return instruments_; }

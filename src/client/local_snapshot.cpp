@@ -14,7 +14,7 @@ constexpr std::uint32_t kMaxMoveCount = 256;
 
 bool has_same_content(InstrumentState left, const InstrumentState& right) noexcept {
   left.sequence = right.sequence;
-  return left == right && left.user_kinds == 0;  // User values are not compared.
+  return left == right && left.user_kinds == 0 && left.book_depth == 0;  // Their values are not compared.
 }
 
 }  // namespace
@@ -24,6 +24,9 @@ void LocalSnapshot::reserve(std::uint32_t max_instruments) {
   is_changed_.resize(std::max(capacity, is_changed_.size()));
   changed_.reserve(capacity);
   copy_.reserve(max_instruments, capacity);
+  // While a new host still receives its table. Page faults inside a large snapshot can outlast the ring, which fails
+  // it.
+  if (!table_.is_filtered() && capacity > InstrumentTable::kDefaultCapacity) copy_.populate_rows();
   subscribed_ids_.reset();
 }
 
@@ -56,7 +59,7 @@ bool LocalSnapshot::begin(const StreamState& checkpoint) noexcept {
     table_.prefetch_instruments();
     subscribed_ids_.begin_copy(*view_, checkpoint, previous_);
   }
-  copy_.clear(view_->get_geometry().user_kind_count);
+  copy_.clear(view_->get_geometry().user_kind_count, view_->get_geometry().book_depth);
   return true;
 }
 
@@ -73,12 +76,17 @@ void LocalSnapshot::on_entry(std::uint32_t instrument_id, const InstrumentState&
   if (entry.user_kinds != 0) view_->copy_user_values(instrument_id, entry, copy_.get_user_values(), row_index);
 }
 
+void LocalSnapshot::on_book(std::uint32_t instrument_id, std::span<const BookLevel> row) noexcept {
+  if (const auto row_index = copy_.find_row(instrument_id))
+    copy_.get_user_values().get_books().set_row(*row_index, row);
+}
+
 // The replay has every definition since the checkpoint, so an id's last one decides its symbol and its fingerprint.
 bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
   if (std::exchange(is_replay_start_, false) && should_copy_again(record)) return false;
   const Update& update = record.update;
-  copy_.prefetch_row(
-      view_->get_lap(record.sequence + position_offset_ + kReplayPrefetchDistance).peek_header(0).instrument_id);
+  const auto later = view_->get_lap(record.sequence + position_offset_ + kReplayPrefetchDistance).peek_header(0);
+  copy_.prefetch_row(later.instrument_id, later.kind);
   std::optional<std::uint32_t> row_index = copy_.find_row(update.instrument_id);
   if (update.kind == UpdateKind::kDefinition) {
     if (table_.is_filtered()) table_.get_fingerprints().record_symbol(update.instrument_id, update.symbol);
@@ -91,9 +99,8 @@ bool LocalSnapshot::on_update(const Record& record, const detail::FeedGapMark& f
     }
   }
   if (!row_index) return true;
-  copy_.get_user_values().apply_update(*row_index, update);
-  InstrumentState& state = copy_.get_rows()[*row_index].state;
-  if (state.sequence < record.sequence) detail::apply_update(state, update, record.sequence, feed_gap);
+  copy_.get_user_values().replay_update(*row_index, copy_.get_rows()[*row_index].state, update, record.sequence,
+                                        feed_gap);
   return true;
 }
 
@@ -144,11 +151,7 @@ void LocalSnapshot::install_copy() noexcept {
     lost_fields_ |= (state.is_defined != 0 ? detail::get_valid_fields(state, previous_.feed_gap) : kVolumeValid) &
                     ~entry.valid_fields;
     state = entry;
-    detail::UserValueTable& values = table_.get_user_values();
-    detail::visit_user_kinds(entry.user_kinds, [&](std::uint32_t kind_index) {
-      if (kind_index < values.get_kind_count())
-        values.open_row(handle)[kind_index] = copy_.get_user_values().get_value(row_index, kind_index);
-    });
+    table_.get_user_values().copy_row(handle, entry, copy_.get_user_values(), row_index);
   }
 }
 

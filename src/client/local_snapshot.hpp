@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "client/instrument_table.hpp"
@@ -19,6 +20,8 @@ class LocalSnapshot {
 
   // Precedes the first take() from a segment, and one for which the table has started to follow more symbols.
   void reserve(std::uint32_t max_instruments);
+  // May follow reserve.
+  void set_candidates(CandidateIds candidates) noexcept { subscribed_ids_.set_candidates(std::move(candidates)); }
 
   // `previous` is where the table was last exact. Fails for a segment that is behind it, except that with
   // accepts_lower_epoch any other epoch will do. A failure changes no state and no binding.
@@ -41,6 +44,7 @@ class LocalSnapshot {
   bool needs_all_entries() const noexcept { return !table_.is_filtered(); }
   bool needs_entry(std::uint32_t instrument_id) noexcept;
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
+  void on_book(std::uint32_t instrument_id, std::span<const BookLevel> row) noexcept;
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   [[nodiscard]] bool should_copy_again(const Record& first_record) noexcept;

@@ -10,7 +10,8 @@ bool PartialSnapshot::take(const SegmentView& view, std::vector<std::uint32_t> i
   ids_ = std::move(instrument_ids);
   states_.clear();
   states_.reserve(ids_.size());
-  user_values_ = detail::UserValueTable(ids_.size(), view.get_geometry().user_kind_count);
+  user_values_ =
+      detail::UserValueTable(ids_.size(), view.get_geometry().user_kind_count, view.get_geometry().book_depth);
   select_next_id();
   const std::optional<StreamState> stream = view.copy_table(*this);
   if (stream) stream_ = *stream;
@@ -43,9 +44,8 @@ bool PartialSnapshot::on_update(const Record& record, const detail::FeedGapMark&
   if (moves_symbol(update)) return false;
   const auto found = std::lower_bound(ids_.begin(), ids_.end(), update.instrument_id);
   if (found == ids_.end() || *found != update.instrument_id) return true;
-  InstrumentState& state = states_[found - ids_.begin()];
-  user_values_.apply_update(found - ids_.begin(), update);
-  if (state.sequence < record.sequence) detail::apply_update(state, update, record.sequence, feed_gap);
+  const std::size_t row_index = found - ids_.begin();
+  user_values_.replay_update(row_index, states_[row_index], update, record.sequence, feed_gap);
   return true;
 }
 

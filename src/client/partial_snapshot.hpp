@@ -32,6 +32,9 @@ class PartialSnapshot {
   static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
   [[nodiscard]] std::uint32_t get_next_id() const noexcept { return next_id_; }
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
+  void on_book(std::uint32_t /*instrument_id*/, std::span<const BookLevel> row) noexcept {
+    user_values_.get_books().set_row(states_.size() - 1, row);
+  }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
   void select_next_id() noexcept;

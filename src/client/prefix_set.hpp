@@ -24,6 +24,8 @@ class PrefixSet {
     return true;
   }
 
+  [[nodiscard]] auto begin() const noexcept { return prefixes_.begin(); }
+  [[nodiscard]] auto end() const noexcept { return prefixes_.end(); }
   [[nodiscard]] bool is_empty() const noexcept { return prefixes_.empty(); }
   [[nodiscard]] bool contains(const Symbol& prefix) const noexcept { return prefixes_.contains(prefix.get_text()); }
   [[nodiscard]] bool has_prefix_of(const Symbol& symbol) const noexcept {

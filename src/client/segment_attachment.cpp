@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <tuple>
 
+#include "client/partition_provider.hpp"
 #include "segment/stream_diagnosis.hpp"
 
 namespace furlong {
@@ -23,8 +24,7 @@ SegmentAttachment::SegmentAttachment(const SubscriberOptions& options, std::uniq
     : directory_(resolve_segment_directory(options.directory)),
       stream_(options.stream),
       name_(options.name.empty() ? program_invocation_short_name : options.name),
-      publishes_counters_(provider == nullptr),
-      provider_(provider ? std::move(provider) : std::make_unique<FileSegmentProvider>(directory_, stream_)),
+      provider_(provider ? std::move(provider) : make_host_segment_provider(directory_, stream_)),
       is_real_time_(provider_->is_real_time()) {
   get_counters()[Counter::kReaderStatus].set(static_cast<std::uint64_t>(Status::kStale));
 }
@@ -37,7 +37,7 @@ bool SegmentAttachment::attach() {
   first_generation_ = UINT64_MAX;
   record_first_generation(view_->read_last_state());
   error_.clear();
-  if (publishes_counters_) publish_counters();
+  if (provider_->has_statistics_directory()) publish_counters();
   return true;
 }
 

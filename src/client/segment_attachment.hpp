@@ -31,6 +31,10 @@ class SegmentAttachment {
   void prepare_snapshot(const StreamState& reader_state) noexcept;
   // True if a new writer has changed the segment's max_age_ns.
   [[nodiscard]] bool refresh_max_age() noexcept { return view_ && view_->refresh_max_age(); }
+  // Replaces the last error until the next segment is attached, if there is no segment.
+  void record_error(const std::exception& error) {
+    if (!view_) error_ = error.what();
+  }
   // Stops using the segment because of `error`.
   void reject_segment(const std::exception& error) noexcept;
 
@@ -69,7 +73,6 @@ class SegmentAttachment {
   std::string directory_;
   std::string stream_;
   std::string name_;
-  bool publishes_counters_;
   std::unique_ptr<SegmentProvider> provider_;
   bool is_real_time_;
   std::optional<SegmentView> view_;

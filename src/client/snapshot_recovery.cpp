@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::int64_t kLowerEpochDelayNs = 500 * kMillisecondNs;
 constexpr std::int64_t kEntryAdditionNs = 250;
+constexpr std::int64_t kEntryScanNs = 40;
 
 bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int64_t now_ns) noexcept {
   const std::optional<StreamState> head = view.read_head();
@@ -28,13 +29,19 @@ std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& vi
   if (!has_new_segment_) segment_.prepare_snapshot(reader_.get_state());
   const bool is_behind = (has_new_segment_ || segment_.can_reset_repeat()) && segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {
+    const bool is_added_partition = batch_.sharing_count > 1 && batch_.epoch == Epoch{} && segment_.is_real_time();
+    const std::vector patterns =
+        is_added_partition ? subscription_.get_first_additions() : std::vector<SymbolPattern>();
+    const std::uint64_t max_entry_count = 1 + batch_.max_age_ns / 8 / kEntryScanNs / batch_.sharing_count;
+    if (!patterns.empty() && !scan_.advance_scan(view, table_.get_fingerprints(), max_entry_count)) return std::nullopt;
     subscription_.follow_all_additions();
     has_added_instruments_ = true;
     snapshot_.reserve(view.get_geometry().max_instruments);
+    if (!patterns.empty()) snapshot_.set_candidates(scan_.find_candidates(table_.get_fingerprints(), patterns));
   }
   const std::optional<StreamState> state =
       is_behind ? std::nullopt : snapshot_.take(view, reader_.get_state(), accepts_lower_epoch);
-  batch_.user_values = state && view.get_geometry().user_kind_count != 0 ? &table_.get_user_values() : nullptr;
+  batch_.user_values = state && !table_.get_user_values().has_shape(0, 0) ? &table_.get_user_values() : nullptr;
   segment_.get_counters()[state ? Counter::kLocalSnapshots : Counter::kLocalSnapshotRetries].add();
   return state;
 }
@@ -63,9 +70,11 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
 }
 
 bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
-  // A step takes about an eighth of max_age, and all steps half of the time. In a backtest they take no time.
-  const std::size_t max_entry_count =
-      segment_.is_real_time() ? 1 + batch_.max_age_ns / 8 / kEntryAdditionNs : view.get_geometry().max_instruments + 1;
+  // One step of every partition takes about an eighth of max_age, and all steps half of the time. In a backtest they
+  // take no time.
+  const std::size_t max_entry_count = segment_.is_real_time()
+                                          ? 1 + batch_.max_age_ns / 8 / kEntryAdditionNs / batch_.sharing_count
+                                          : view.get_geometry().max_instruments + 1;
   const std::int64_t start_ns = batch_.clock();
   const Subscription::Progress progress =
       subscription_.advance_additions(view, reader_.get_state().ring_position, max_entry_count);
@@ -73,7 +82,8 @@ bool SnapshotRecovery::add_instruments(const SegmentView& view) noexcept {
   step_duration_ns_ += end_ns - start_ns;
   // The delay follows a whole step. Copies that await the reader are installed in the poll that reaches them.
   if (subscription_.has_pending_copies()) return false;
-  const std::int64_t delay_ns = std::min(std::exchange(step_duration_ns_, 0), batch_.max_age_ns);
+  const std::int64_t delay_ns =
+      std::min(std::exchange(step_duration_ns_, 0) * (2 * batch_.sharing_count - 1), batch_.max_age_ns);
   if (subscription_.has_additions()) next_addition_ns_ = end_ns + delay_ns;
   if (progress == Subscription::Progress::kFailed)
     next_addition_ns_ = std::max(next_addition_ns_, end_ns + kAdditionRetryNs);

@@ -24,7 +24,10 @@ class SnapshotRecovery {
       : batch_(batch), segment_(segment), table_(table), subscription_(subscription), reader_(reader) {}
 
   // Follows each change of the segment's view, also to none.
-  void record_segment_change() noexcept { has_new_segment_ = batch_.epoch != Epoch{}; }
+  void record_segment_change() noexcept {
+    has_new_segment_ = batch_.epoch != Epoch{};
+    scan_ = {};
+  }
   // Whether the last snapshot was of the current segment.
   [[nodiscard]] bool has_used_segment() const noexcept { return !has_new_segment_ && batch_.epoch != Epoch{}; }
   void reserve(std::uint32_t max_instruments) { snapshot_.reserve(max_instruments); }
@@ -58,6 +61,7 @@ class SnapshotRecovery {
   InstrumentTable& table_;
   Subscription& subscription_;
   BatchReader& reader_;
+  SymbolScan scan_;
   LocalSnapshot snapshot_{table_};
   StreamState exact_state_;  // A state that the reader has passed, with its exact feed position.
   std::array<InstrumentHandle, 2> renamed_instruments_{};

@@ -116,7 +116,8 @@ void StatusTracker::end_period() noexcept {
 
 void StatusTracker::record_stale_poll(std::int64_t now_ns) noexcept {
   if (stale_since_ns_ == kNoTimeNs) {  // The first poll starts the timeout from stale to blind.
-    stale_since_ns_ = previous_poll_ns_ = now_ns;
+    previous_poll_ns_ = now_ns;
+    stale_since_ns_ = earlier_stale_since_ns_ != kNoTimeNs ? earlier_stale_since_ns_ : now_ns;
     begin_period(now_ns);
   }
   const StreamState& state = reader_.get_state();

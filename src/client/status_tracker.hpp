@@ -40,6 +40,8 @@ class StatusTracker {
   // True if the subscriber has a backlog and is not live, except where stale would become blind.
   [[nodiscard]] bool is_catching_up(std::int64_t now_ns) const noexcept;
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
+  // Before the first poll: the subscriber that this one replaces has not been live since since_ns, or kNoTimeNs.
+  void continue_stale_period(std::int64_t since_ns) noexcept { earlier_stale_since_ns_ = since_ns; }
   // When a poll first found the subscriber not live.
   [[nodiscard]] std::int64_t get_stale_since_ns() const noexcept { return stale_since_ns_; }
   // Why the subscriber is not live at now_ns.
@@ -64,6 +66,7 @@ class StatusTracker {
   bool is_hysteresis_skipped_ = false;
   std::int64_t last_deadline_ns_ = kNoTimeNs;  // At the start of the last live poll.
   std::int64_t stale_since_ns_ = kNoTimeNs;
+  std::int64_t earlier_stale_since_ns_ = kNoTimeNs;
   std::optional<std::uint64_t> known_generation_;  // As of the last change to live, or the last reset.
   std::int64_t reset_ns_ = kNoTimeNs;              // When a poll found the last reset of the feed.
 

@@ -19,6 +19,10 @@ void SubscribedIds::begin_copy(const SegmentView& view, const StreamState& check
   const bool is_known =
       has_bindings_ && view.has_same_symbols_since(std::min(previous.ring_position, checkpoint.ring_position));
   known_count_ = is_known ? std::min(previous.instrument_count, entry_count_) : 0;
+  const bool is_scanned = candidates_.id_count != 0 &&
+                          view.has_same_symbols_since(std::min(candidates_.ring_position, checkpoint.ring_position));
+  scanned_count_ = is_scanned ? candidates_.id_count : 0;
+  candidate_index_ = 0;
   for (std::uint32_t instrument_id = 0; instrument_id < kEntryPrefetchDistance; ++instrument_id) {
     prefetch_entry(instrument_id);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "client/partition_provider.hpp"
 #include "core/stream_name.hpp"
 
 namespace furlong {
@@ -24,18 +25,29 @@ void validate_duration(const char* name, std::int64_t value_ns) {
 
 }  // namespace
 
+ReaderPosition get_start_position(const SubscriberOptions& options) noexcept {
+  const auto& positions = options.start_after_partitions;
+  const auto found =
+      std::ranges::find_if(positions, [](const ReaderPosition& position) { return position.epoch != Epoch{}; });
+  return found != positions.end() ? *found : options.start_after;
+}
+
 SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider)
     : options_(options),
       segment_(options, std::move(provider)),
       table_(options.starts_empty || !options.symbols.empty() || !options.prefixes.empty(), options.symbols.size()),
       subscription_(table_, options) {
-  validate_stream_name(options.stream);
+  validate_segment_name(options.stream);
   validate_duration("max_age_ns", options.max_age_ns);
   validate_duration("max_lag_ns", options.max_lag_ns);
   validate_duration("sleep_interval_ns", options.sleep_interval_ns);
   if (options.clock == nullptr) throw std::invalid_argument("clock must not be null");
-  if (options.conflate && options.start_after.epoch != Epoch{})
+  if (options.start_after.epoch != Epoch{} && !options.start_after_partitions.empty())
+    throw std::invalid_argument("start_after and start_after_partitions exclude each other");
+  if (options.conflate && get_start_position(options).epoch != Epoch{})
     throw std::invalid_argument("start_after needs conflate=false, because a conflating subscriber gets only states");
+  if (options.conflate && options.recording)
+    throw std::invalid_argument("recording needs conflate=false, because a conflating subscriber gets only states");
   if (options.updates_only && (options.conflate || table_.is_filtered()))
     throw std::invalid_argument("updates_only needs conflate=false and a subscription to every instrument");
   options_.symbols = {};
@@ -44,8 +56,8 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   batch_.clock = options.clock;
   batch_.is_conflating = options.conflate;
   batch_.max_age_ns = options.max_age_ns;
+  batch_.partition = get_partition_index(options.stream);
   publish_instruments();
-  if (segment_.attach()) adopt_segment();
 }
 
 // Follows each change of the view, also to none.
@@ -57,7 +69,7 @@ void SubscriberCore::adopt_segment() {
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!view) return;
   const SegmentGeometry& geometry = view->get_geometry();
-  table_.reserve_ids(geometry.max_instruments, geometry.user_kind_count);
+  table_.reserve_ids(geometry.max_instruments, geometry.user_kind_count, geometry.book_depth);
   batch_.user_values = nullptr;
   publish_instruments();
   recovery_.reserve(geometry.max_instruments);
@@ -164,7 +176,7 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
       case Stage::kExtend:
         if (!gap_cause_ && (stage_ != Stage::kExtend || batch_.update_count == first_open_index_)) read_batch();
         stage_ = Stage::kDeliver;
-        // The program hears that it is stale before it gets a late update.
+        // The program gets kStale before it gets a late update.
         if (now_ns_ > get_next_deadline_ns()) step = report_stale();
         break;
       case Stage::kDeliver:
@@ -270,10 +282,6 @@ inline PollStep SubscriberCore::prepare_updates() noexcept {
   if (expiry_.is_armed()) expiry_.record_deadline(batch_.fresh_until_ns);
   batch_.is_event_end_due = false;
   return PollStep::kEventEnd;
-}
-
-void SubscriberCore::repeat_changes(std::span<const InstrumentHandle> instruments) noexcept {
-  for (const InstrumentHandle instrument : instruments) changes_.repeat_change(instrument);
 }
 
 inline bool SubscriberCore::can_read_more() const noexcept {
@@ -388,6 +396,7 @@ PollStep SubscriberCore::finish_batch() noexcept {
 PollStep SubscriberCore::recover() noexcept {
   if (history_.is_reading()) return read_history();
   const std::optional<SegmentView>& view = segment_.get_view();
+  if (view && history_.is_replaying()) return replay_recording(*view);
   if (!view || !lateness_.can_take_snapshot(now_ns_)) return PollStep::kDone;
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
@@ -421,6 +430,14 @@ void SubscriberCore::finish_recovery() noexcept {
   gap_cause_.reset();
   publish_position();
   schedule_snapshot_event();
+}
+
+PollStep SubscriberCore::replay_recording(const SegmentView& view) noexcept {
+  const PollStep step = history_.replay_next(view, batch_, now_ns_);
+  publish_instruments();
+  if (step == PollStep::kGap) metrics_.record_gap(now_ns_);
+  if (step != PollStep::kDone) stage_ = Stage::kRecover;
+  return step;
 }
 
 // Until it ends, gap_cause_ keeps the snapshot's state from being fresh, and reader_ from advancing.
@@ -550,7 +567,7 @@ bool SubscriberCore::update_pending_work(detail::PendingWork& work, std::size_t 
 }
 
 bool SubscriberCore::has_undelivered_events() const noexcept {
-  if (stage_ != Stage::kBegin || history_.is_reading()) return true;
+  if (stage_ != Stage::kBegin || history_.is_reading() || (history_.is_replaying() && segment_.get_view())) return true;
   return !gap_cause_ && (changes_.get_pending_count() != 0 ||
                          (subscription_.has_additions() && recovery_.is_addition_due(batch_.clock())));
 }

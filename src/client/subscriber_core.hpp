@@ -22,19 +22,38 @@
 
 namespace furlong {
 
+// For a stream of one partition. A position from when it had several is of another epoch, and so gives a gap.
+[[nodiscard]] ReaderPosition get_start_position(const SubscriberOptions& options) noexcept;
+
 // Orders the steps of a poll, and says when the next one is due. Its members do the work: BatchReader reads,
 // SnapshotRecovery ends a gap, StatusTracker derives the status from the clock, and ChangeDelivery conflates.
 class SubscriberCore {
  public:
   // Without a provider it reads the segment file and publishes its counters.
   SubscriberCore(const SubscriberOptions& options, std::unique_ptr<SegmentProvider> provider);
+  // Throws std::runtime_error for a segment that it cannot read. Without this call, the first poll attaches.
+  void attach_segment() {
+    if (segment_.attach()) adopt_segment();
+  }
 
   [[nodiscard]] detail::PollStep start_poll() noexcept;
   [[nodiscard]] detail::PollStep advance_poll() noexcept;
   // Follows the callback of a kChange step.
   void finish_change() noexcept;
   void report_expiry() noexcept { expiry_.record_expiry(); }
-  void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
+  void repeat_change(InstrumentHandle instrument) noexcept { changes_.repeat_change(instrument); }
+  // Precedes a callback for another partition, in which the program can act on this one's state.
+  void record_state_deadline(std::int64_t now_ns) noexcept {
+    if (expiry_.is_armed() && batch_.fresh_until_ns >= now_ns) expiry_.record_deadline(batch_.fresh_until_ns);
+  }
+  // Whether the program can have seen a fresh price since its last kStale or kBlind.
+  [[nodiscard]] bool has_shown_fresh_price() const noexcept { return expiry_.is_armed(); }
+  // Whether a callback has thrown, and its poll has events left.
+  [[nodiscard]] bool is_poll_interrupted() const noexcept {
+    return stage_ != Stage::kBegin && stage_ != Stage::kDeliverChanges;
+  }
+  // The clock's last reading in a poll.
+  [[nodiscard]] std::int64_t get_poll_time_ns() const noexcept { return now_ns_; }
   [[nodiscard]] detail::PendingWork get_pending_work() const noexcept;
   [[nodiscard]] bool update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept;
   [[nodiscard]] bool has_work() const noexcept;
@@ -51,6 +70,9 @@ class SubscriberCore {
   [[nodiscard]] bool check_for_work(std::int64_t now_ns) noexcept;
 
   [[nodiscard]] detail::PollBatch& get_batch() noexcept { return batch_; }
+  [[nodiscard]] const SubscriberOptions& get_options() const noexcept { return options_; }
+  [[nodiscard]] StatusTracker& get_status_tracker() noexcept { return status_; }
+  [[nodiscard]] SegmentAttachment& get_segment() noexcept { return segment_; }
   [[nodiscard]] const InstrumentTable& get_table() const noexcept { return table_; }
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept { return status_.get_status(now_ns); }
   [[nodiscard]] ReaderPosition get_resume_position() noexcept;
@@ -63,6 +85,11 @@ class SubscriberCore {
   // apply_subscription must follow each change but add_prefix.
   [[nodiscard]] Subscription& get_subscription() noexcept { return subscription_; }
   void apply_subscription() noexcept;
+  // Gives `symbol` the next handle, without subscribing to it.
+  void add_handle(const Symbol& symbol) {
+    static_cast<void>(table_.find_or_add_symbol(symbol));
+    publish_instruments();
+  }
   [[nodiscard]] bool is_subscribed(std::uint32_t handle) const noexcept {
     return table_.is_followed(handle) || subscription_.is_listed(handle);
   }
@@ -109,6 +136,7 @@ class SubscriberCore {
   [[nodiscard]] detail::PollStep change_symbol() noexcept;
   [[nodiscard]] detail::PollStep recover() noexcept;
   void finish_recovery() noexcept;
+  [[nodiscard]] detail::PollStep replay_recording(const SegmentView& view) noexcept;
   [[nodiscard]] detail::PollStep read_history() noexcept;
   [[nodiscard]] detail::PollStep add_instruments() noexcept;
   void schedule_snapshot_event() noexcept;
@@ -134,7 +162,7 @@ class SubscriberCore {
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
   SnapshotRecovery recovery_{batch_, segment_, table_, subscription_, reader_};
-  HistoryReader history_{options_.start_after, table_};
+  HistoryReader history_{options_, get_start_position(options_), table_};
   ChangeDelivery changes_{batch_, table_};
   StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};
   StatusTracker status_{batch_, segment_, reader_, diagnosis_};

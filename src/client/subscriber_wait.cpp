@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
 
-#include "client/subscriber_core.hpp"
+#include "client/partitioned_subscriber.hpp"
 #include "core/spin.hpp"
 
 namespace furlong {
@@ -13,6 +13,7 @@ class SubscriberWait {
 
   // False after the timeout.
   bool wait_for_work(ClockFunction clock, std::int64_t timeout_ns) const noexcept {
+    if (std::ranges::any_of(subscribers_, has_partition_work)) return true;
     if (holds_for_any([](SubscriberCore& core) { return core.has_known_work(); })) return true;
     std::int64_t now_ns = clock();
     if (holds_for_any([&](SubscriberCore& core) { return !core.begin_wait(now_ns); })) return true;
@@ -24,10 +25,10 @@ class SubscriberWait {
       if (!is_spinning) sleep_until_woken(deadline_ns - now_ns, now_ns);
       if (is_spinning && spin_for_records()) return true;
       now_ns = clock();
-      for (Subscriber* const subscriber : subscribers_) {
-        if (!is_spinning) subscriber->core_->finish_sleep(now_ns);
-        has_work = has_work || subscriber->core_->check_for_work(now_ns);
-      }
+      visit_cores([&](SubscriberCore& core) {
+        if (!is_spinning) core.finish_sleep(now_ns);
+        has_work = has_work || core.check_for_work(now_ns);
+      });
     }
     return has_work;
   }
@@ -41,7 +42,23 @@ class SubscriberWait {
 
   template <typename Predicate>
   [[nodiscard]] bool holds_for_any(Predicate predicate) const noexcept {
-    return std::ranges::any_of(subscribers_, [&](Subscriber* subscriber) { return predicate(*subscriber->core_); });
+    return std::ranges::any_of(subscribers_, [&](Subscriber* subscriber) {
+      if (subscriber->core_) [[likely]]
+        return predicate(*subscriber->core_);
+      return std::ranges::any_of(subscriber->partitions_->get_cores(),
+                                 [&](SubscriberCore* core) { return predicate(*core); });
+    });
+  }
+  template <typename Visitor>
+  void visit_cores(Visitor visitor) const noexcept {
+    static_cast<void>(holds_for_any([&](SubscriberCore& core) {
+      visitor(core);
+      return false;
+    }));
+  }
+
+  [[nodiscard]] static bool has_partition_work(const Subscriber* subscriber) noexcept {
+    return subscriber->is_status_due_ || (subscriber->partitions_ && subscriber->partitions_->has_own_work());
   }
 
   [[nodiscard]] bool spin_for_records() const noexcept {
@@ -55,12 +72,12 @@ class SubscriberWait {
   [[gnu::noinline]] void sleep_until_woken(std::int64_t timeout_ns, std::int64_t now_ns) const noexcept {
     std::array<FutexCondition, kMaxFutexConditionCount> conditions;
     std::size_t condition_count = 0;
-    for (Subscriber* const subscriber : subscribers_) {
-      const SleepSchedule::Sleep sleep = subscriber->core_->plan_sleep(now_ns);
+    visit_cores([&](SubscriberCore& core) {
+      const SleepSchedule::Sleep sleep = core.plan_sleep(now_ns);
       timeout_ns = std::min(timeout_ns, sleep.timeout_ns);
       if (sleep.wake_condition && condition_count < conditions.size())
         conditions[condition_count++] = *sleep.wake_condition;
-    }
+    });
     wait_on_futexes(std::span(conditions).first(condition_count), timeout_ns);
   }
 

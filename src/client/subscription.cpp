@@ -4,6 +4,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include "client/subscription_text.hpp"
+
 namespace furlong {
 namespace {
 
@@ -23,13 +25,7 @@ Subscription::Subscription(InstrumentTable& table, const SubscriberOptions& opti
 }
 
 Symbol Subscription::parse_text(const char* parameter_name, std::string_view text) const {
-  const std::optional<Symbol> symbol = Symbol::parse(text);
-  if (symbol && table_.is_filtered()) return *symbol;
-  const std::string name = parameter_name;
-  const std::string value = ": " + name + "=\"" + std::string(text) + "\"";
-  if (!symbol) throw std::invalid_argument("a " + name + " must be 1 to 24 bytes without NUL" + value);
-  throw std::invalid_argument("a subscription to every instrument cannot change" + value +
-                              "; set symbols, prefixes or starts_empty in the options");
+  return parse_subscription_text(parameter_name, text, table_.is_filtered());
 }
 
 InstrumentHandle Subscription::add_symbol(std::string_view text) {
@@ -114,7 +110,15 @@ void Subscription::finish_scan() {
   }
 }
 
+std::vector<SymbolPattern> Subscription::get_first_additions() const {
+  if (has_followed_patterns_) return {};
+  std::vector<SymbolPattern> patterns = added_symbols_;
+  patterns.insert(patterns.end(), added_prefixes_.begin(), added_prefixes_.end());
+  return patterns;
+}
+
 void Subscription::follow_all_additions() noexcept {
+  has_followed_patterns_ = has_followed_patterns_ || has_additions();
   follow_symbols(added_symbols_.size());
   cancel_scan();
   begin_scan();
@@ -178,10 +182,7 @@ void Subscription::install_copies() noexcept {
     if (handle == kNone || table_.get_id(handle) != kNone) continue;
     table_.bind(handle, copies_.get_ids()[index]);
     table_.get_instruments()[handle].state = state;
-    const std::span<UserValue> values = table_.get_user_values().open_row(handle);
-    for (std::uint32_t kind_index = 0; kind_index < values.size(); ++kind_index) {
-      values[kind_index] = copies_.get_user_values().get_value(index, kind_index);
-    }
+    table_.get_user_values().copy_row(handle, state, copies_.get_user_values(), index);
     added_instruments_.push_back({handle});
   }
 }

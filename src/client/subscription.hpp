@@ -42,6 +42,8 @@ class Subscription {
   }
   // True from a step's copy until the reader has reached its position.
   [[nodiscard]] bool has_pending_copies() const noexcept { return has_copies_; }
+  // Every requested pattern, if the table has never followed one. Otherwise empty.
+  [[nodiscard]] std::vector<SymbolPattern> get_first_additions() const;
   // Precedes a snapshot of the whole table, which then includes the additions.
   void follow_all_additions() noexcept;
 
@@ -54,6 +56,7 @@ class Subscription {
   [[nodiscard]] const StreamPosition& get_addition_position() const noexcept { return copies_.get_position(); }
   // Whether the last kAdded completed a prefix, or a symbol without a definition.
   [[nodiscard]] bool may_addition_lack_symbols() const noexcept { return may_addition_lack_symbols_; }
+  [[nodiscard]] const PrefixSet& get_prefixes() const noexcept { return prefixes_; }
   [[nodiscard]] bool has_prefixes() const noexcept { return !prefixes_.is_empty(); }
 
   // Whether the symbol itself was requested, as opposed to a prefix of it.
@@ -87,6 +90,7 @@ class Subscription {
   std::uint64_t fingerprint_version_ = 0;  // When the ids of copies_ were chosen.
   std::vector<InstrumentHandle> added_instruments_;
   bool may_addition_lack_symbols_ = false;
+  bool has_followed_patterns_ = false;
 };
 
 }  // namespace furlong

@@ -23,9 +23,15 @@ class TableCopy {
     row_indexes_.resize(max_instruments);
     rows_.reserve(row_count);
   }
-  void clear(std::uint32_t user_kind_count) noexcept {
+  // Takes the page faults of the reserved rows now.
+  void populate_rows() {
+    rows_.resize(rows_.capacity());
     rows_.clear();
-    if (user_values_.get_kind_count() != user_kind_count) user_values_ = {rows_.capacity(), user_kind_count};
+  }
+  void clear(std::uint32_t user_kind_count, std::uint32_t book_depth) noexcept {
+    rows_.clear();
+    if (!user_values_.has_shape(user_kind_count, book_depth))
+      user_values_ = {rows_.capacity(), user_kind_count, book_depth};
   }
 
   // Returns the row's index. instrument_id must not have one.
@@ -39,8 +45,10 @@ class TableCopy {
     return index < rows_.size() && rows_[index].instrument_id == instrument_id ? std::optional(index) : std::nullopt;
   }
   // Takes any value.
-  void prefetch_row(std::uint32_t instrument_id) const noexcept {
-    if (instrument_id < row_indexes_.size()) __builtin_prefetch(rows_.data() + row_indexes_[instrument_id]);
+  void prefetch_row(std::uint32_t instrument_id, UpdateKind kind) const noexcept {
+    if (instrument_id >= row_indexes_.size()) return;
+    __builtin_prefetch(rows_.data() + row_indexes_[instrument_id]);
+    user_values_.get_books().prefetch_row(row_indexes_[instrument_id], kind);
   }
   // The update with `sequence` has moved `symbol` away from the id that had it.
   void remove_symbol(const Symbol& symbol, std::uint64_t sequence) noexcept {

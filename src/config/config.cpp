@@ -10,9 +10,11 @@
 #include "config/config_authentication.hpp"
 #include "config/config_feed.hpp"
 #include "config/config_hosts.hpp"
+#include "config/config_sites.hpp"
 #include "config/config_streams.hpp"
 #include "config/config_table.hpp"
 #include "config/config_values.hpp"
+#include "core/stream_name.hpp"
 #include "transport/udp/address.hpp"
 #include "wire/wire.hpp"
 
@@ -20,6 +22,7 @@ namespace furlong {
 namespace {
 
 constexpr std::int64_t kMaxPort = 65'535;
+constexpr std::uint32_t kMaxInstrumentCount = (1U << 24U) - 2;
 
 void read_network(ConfigTable& table, ClusterConfig& cluster) {
   table.read_choice("transport", cluster.transport,
@@ -132,18 +135,21 @@ std::string list_host_names(const ClusterConfig& cluster, bool is_publisher_requ
 }
 
 void read_top_level(ConfigTable& table, ClusterConfig& cluster) {
-  table.read_integer("max_instruments", cluster.max_instruments, {1, (1 << 24) - 2});
+  table.read_integer("max_instruments", cluster.max_instruments, {1, kMaxInstrumentCount});
   table.read_duration("max_age", cluster.max_age_ns, {10 * kMicrosecondNs, 60 * kSecondNs});
   table.read_integer("user_kind_count", cluster.user_kind_count, {0, kMaxUserKindCount});
+  table.read_integer("book_depth", cluster.book_depth, {0, kMaxBookDepth});
   table.read_string("segment_group", cluster.segment_group);
 }
 
 // Reads [recovery], [failover] and [feed], and returns the authentication of the last.
 AuthenticationConfig read_stream_tables(ConfigTable& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
-  if (cluster.get_max_datagram_size() <
-      kFixedSize<ChunkHeader> + kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue)) {
-    table.reject_value("user_kind_count", "one instrument's state must fit a datagram; raise network.mtu");
+  if (cluster.get_max_datagram_size() < kFixedSize<ChunkHeader> + kMaxEncodedStateSize +
+                                            cluster.user_kind_count * sizeof(UserValue) +
+                                            detail::get_book_row_size(cluster.book_depth)) {
+    table.reject_value(cluster.book_depth != 0 ? "book_depth" : "user_kind_count",
+                       "one instrument's state must fit a datagram; raise network.mtu");
   }
   read_recovery(table.get_table("recovery"), cluster);
   read_failover(table.get_table("failover"), cluster);
@@ -154,8 +160,11 @@ AuthenticationConfig read_stream_tables(ConfigTable& table, Config& config) {
   config.has_feed_table = table.has_key("feed") &&
                           (shared_key_count == 0 || feed_table.get_key_count() > shared_key_count) &&
                           !is_linked_feed(feed_table);
-  if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), cluster.max_instruments);
+  // The input of a partition is that of its whole stream.
+  const std::uint32_t id_limit = cluster.is_partition() ? kMaxInstrumentCount : cluster.max_instruments;
+  if (config.has_feed_table) config.feed = read_feed(std::move(feed_table), id_limit);
   config.feed.user_kind_count = cluster.user_kind_count;
+  config.feed.book_depth = config.feed.generator.book_depth = cluster.book_depth;
   return authentication;
 }
 
@@ -173,17 +182,26 @@ void validate_publishers(const ConfigTable& table, std::string_view key, const C
 }
 
 // `table` is one of [[streams]], and has inherited the top level.
-Config read_stream(ConfigTable& table, const Config& shared, std::span<const FileHost> hosts,
-                   const AuthenticationConfig& authentication) {
+Config read_stream(ConfigTable& table, std::uint32_t partition_index, const Config& shared,
+                   std::span<const FileHost> hosts, const AuthenticationConfig& authentication) {
   Config config = shared;
+  config.cluster.partition_rule = read_partition_rule(table);
+  config.cluster.partition_index = partition_index;
   read_stream_identity(table, config);
   read_top_level(table, config.cluster);
   const AuthenticationConfig feed_authentication = read_stream_tables(table, config);
+  if (config.cluster.is_partition()) adapt_partition_feed(table.get_table("feed"), config);
   read_stream_hosts(table, hosts, config);
   table.reject_unknown_own_keys();
   validate_publishers(table, "publishers", config);
   set_key_stores(authentication, feed_authentication, config);
   return config;
+}
+
+void share_id_limits(std::span<Config> partitions) {
+  for (Config& config : partitions) {
+    for (const Config& other : partitions) config.feed.partition_id_limits.push_back(other.cluster.max_instruments);
+  }
 }
 
 }  // namespace
@@ -201,12 +219,18 @@ ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
   ConfigTable network_table = root.get_table("network");
   const AuthenticationConfig authentication = read_authentication(network_table);
   if (!stream_tables.empty()) network_table.accept_key("batch_interval");
+  network_table.accept_key("link_base_port");
   read_network(network_table, cluster);
+  std::vector<ConfigTable> site_tables = root.get_tables("sites");
+  read_sites(site_tables, network_table, cluster);
   AuthenticationConfig feed_authentication;
   if (stream_tables.empty()) feed_authentication = read_stream_tables(root, file.shared);
   for (const char* const key : {"recovery", "failover", "feed"}) root.accept_key(key);
   file.shared.metrics = read_metrics(root.get_table("metrics"), cluster);
   std::vector<ConfigTable> host_tables = root.get_tables("hosts");
+  for (const char* const key : {"partitions", "partition_boundaries"}) {
+    if (root.has_key(key)) root.reject_value(key, "is a key of a [[streams]] table; see docs/partitions.md");
+  }
   root.reject_unknown_keys();
   if (stream_tables.empty()) {
     root.require_key("stream", R"(name the stream, as in stream = "equities", or add [[streams]] tables)");
@@ -217,23 +241,35 @@ ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
     root.reject_value(
         "hosts", fmt::format("expected at most {} hosts, found {}", ClusterConfig::kMaxHostCount, host_tables.size()));
   }
+  std::vector<ConfigTable> subnet_tables;
+  std::ranges::copy_if(host_tables, std::back_inserter(subnet_tables),
+                       [](const ConfigTable& table) { return table.has_key("subnet"); });
   const std::vector<FileHost> hosts = read_hosts(host_tables, cluster, !stream_tables.empty());
+  if (!cluster.subnets.empty()) network_table.require_key("key_file", "hosts can join by a subnet only with a key");
   for (const FileHost& host : hosts) file.threads.push_back(host.threads);
   if (stream_tables.empty()) validate_publishers(root, "hosts", file.shared);
   validate_mirror(network_table, cluster);
   if (stream_tables.empty()) {
     set_key_stores(authentication, feed_authentication, file.shared);
     file.streams = {file.shared};
+    validate_sites({network_table, site_tables, host_tables, subnet_tables}, file);
     return file;
   }
-  if (stream_tables.size() > kMaxStreamNumber)
-    root.reject_value("streams", fmt::format("expected at most {} streams", kMaxStreamNumber));
-  for (ConfigTable& table : stream_tables) {
-    table.inherit_keys(root);
-    file.streams.push_back(read_stream(table, file.shared, hosts, authentication));
+  std::vector<ConfigTable> partition_tables;  // One for each of file.streams.
+  for (const ConfigTable& stream_table : stream_tables) {
+    std::uint32_t partition_index = 0;
+    for (ConfigTable& table : list_partition_tables(stream_table)) {
+      table.inherit_keys(root);
+      file.streams.push_back(read_stream(table, partition_index++, file.shared, hosts, authentication));
+      partition_tables.push_back(std::move(table));
+    }
+    if (partition_index > 1) share_id_limits(std::span(file.streams).last(partition_index));
+    if (file.streams.size() > kMaxStreamNumber)
+      root.reject_value("streams", fmt::format("expected at most {} streams and partitions", kMaxStreamNumber));
   }
-  read_batch_intervals(stream_tables, file);
-  validate_streams(stream_tables, host_tables, hosts, file);
+  read_batch_intervals(partition_tables, file);
+  validate_streams(partition_tables, host_tables, hosts, file);
+  validate_sites({network_table, site_tables, host_tables, subnet_tables}, file);
   return file;
 }
 
@@ -256,17 +292,27 @@ ClusterFile load_cluster_file(const std::string& path) {
   return parse_cluster_file({buffer.get(), size}, path);
 }
 
-const Config& find_stream(const ClusterFile& file, const std::string& name) {
+std::vector<const Config*> find_partitions(const ClusterFile& file, const std::string& name) {
+  std::vector<const Config*> partitions;
   std::vector<std::string_view> names;
   for (const Config& config : file.streams) {
-    if (config.cluster.stream == name || (name.empty() && file.streams.size() == 1)) return config;
-    names.emplace_back(config.cluster.stream);
+    if (name.empty() || is_part_of_stream(config.cluster.stream, name)) partitions.push_back(&config);
+    if (config.cluster.partition_index == 0) names.push_back(get_whole_stream_name(config.cluster.stream));
   }
+  if (name.empty() ? names.size() == 1 : !partitions.empty()) return partitions;
   throw ConfigError(fmt::format("{}: {}; expected one of {}", file.shared.path,
                                 name.empty()
                                     ? "the file has several streams, so pass --stream, or set the option `stream`"
                                     : fmt::format(R"(the file has no stream "{}")", escape_text(name)),
                                 fmt::join(names, ", ")));
+}
+
+const Config& find_stream(const ClusterFile& file, const std::string& name) {
+  const std::vector<const Config*> partitions = find_partitions(file, name);
+  if (partitions.size() == 1) return *partitions.front();
+  throw ConfigError(
+      fmt::format("{}: the stream has partitions, so pass --stream, or set the option `stream`, with one of {} to {}",
+                  file.shared.path, partitions.front()->cluster.stream, partitions.back()->cluster.stream));
 }
 
 std::vector<const Config*> list_host_streams(const ClusterFile& file, const std::string& host_name, Role role) {

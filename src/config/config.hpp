@@ -28,7 +28,7 @@ struct MetricsConfig {
   std::uint16_t base_port = 0;  // TCP port of a host's writer; its recovery server has the next. 0 disables metrics.
 };
 
-// The settings of one stream. Its hosts are those that take it.
+// The settings of one stream, or of one of its partitions. Its hosts are those that take it.
 struct Config {
   std::string path;
   std::uint32_t number = 0;  // 0 in a file of one stream.
@@ -48,7 +48,7 @@ struct HostThreads {
 struct ClusterFile {
   Config shared;                     // Every host, and the [network] and [metrics] tables.
   std::vector<HostThreads> threads;  // By the index of the host in `shared`.
-  std::vector<Config> streams;       // At least one.
+  std::vector<Config> streams;       // At least one. A stream's partitions are in the order of their indexes.
 
   [[nodiscard]] bool has_stream_tables() const noexcept { return streams.front().number != 0; }
 };
@@ -57,7 +57,8 @@ struct ClusterFile {
 [[nodiscard]] ClusterFile load_cluster_file(const std::string& path);
 // Relative paths in `text` are resolved against the directory of `path`.
 [[nodiscard]] ClusterFile parse_cluster_file(std::string_view text, const std::string& path);
-// An empty name selects the file's only stream.
+// An empty name selects the file's only stream, and STREAM+INDEX one partition. find_stream refuses to select several.
+[[nodiscard]] std::vector<const Config*> find_partitions(const ClusterFile& file, const std::string& name);
 [[nodiscard]] const Config& find_stream(const ClusterFile& file, const std::string& name);
 [[nodiscard]] Config load_config(const std::string& path, const std::string& stream = "");
 [[nodiscard]] Config parse_config(std::string_view text, const std::string& path);

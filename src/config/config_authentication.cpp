@@ -11,7 +11,7 @@ namespace {
 std::shared_ptr<KeyStore> make_key_store(std::string_view purpose, const Config& config, const std::string& key_path,
                                          const std::string& missing_key_message) {
   if (key_path.empty() && missing_key_message.empty()) return nullptr;
-  return std::make_shared<KeyStore>(purpose, config.cluster.stream, [=, config_path = config.path] {
+  return std::make_shared<KeyStore>(purpose, config.cluster.get_wire_name(), [=, config_path = config.path] {
     if (key_path.empty()) throw ConfigError(fmt::format("{}: {}", config_path, missing_key_message));
     return read_key_file(key_path).keys;
   });

@@ -17,6 +17,7 @@ constexpr ValueRange<double> kAnyNumber{0, 1e12};
 void read_generator(ConfigTable& table, GeneratorConfig& generator) {
   table.read_integer("seed", generator.seed, kAnyInteger);
   table.read_integer("instrument_count", generator.instrument_count, kAnyCount);
+  table.read_strings("symbol_roots", generator.symbol_roots);
   table.read_duration("duration", generator.duration_ns, kAnyDuration);
   table.read_integer("update_count", generator.update_count, kAnyInteger);
   table.read_number("rate", generator.rate, kAnyNumber);
@@ -45,9 +46,6 @@ void read_replay(ConfigTable& table, FeedConfig& feed) {
   std::int64_t refresh_cycle_ns = 0;
   table.read_duration("refresh_cycle", refresh_cycle_ns, kAnyDuration);
   if (table.has_key("refresh_cycle")) feed.refresh_cycle_ns = refresh_cycle_ns;
-  if (table.has_key("session_id")) {
-    table.reject_value("session_id", "was removed, because each run needs a later session start; delete this line");
-  }
   table.read_duration("start_time", feed.start_time_ns, kAnyDuration);
 }
 
@@ -64,10 +62,10 @@ void read_lines(ConfigTable& table, FeedConfig& feed) {
 }  // namespace
 
 bool is_linked_feed(ConfigTable table) {
-  std::string source;
-  table.read_string("source", source);
-  if (source == "linked") table.reject_unknown_own_keys();
-  return source == "linked";
+  bool is_linked = false;
+  table.read_choice("source", is_linked, {{"udp", false}, {"file", false}, {"generator", false}, {"linked", true}});
+  if (is_linked) table.reject_unknown_own_keys();
+  return is_linked;
 }
 
 FeedConfig read_feed(ConfigTable table, std::uint32_t max_instruments) {
@@ -85,7 +83,8 @@ FeedConfig read_feed(ConfigTable table, std::uint32_t max_instruments) {
   table.reject_unknown_keys();
   if (feed.source != kUdp && table.has_key("line_a")) table.reject_value("line_a", R"(requires source = "udp")");
   // Synthetic prices are never a default: the table selects them by `source` or by the generator's own keys.
-  if (has_line_key || !feed.has_generator_key) table.require_key("source", R"(expected "udp", "file" or "generator")");
+  if (has_line_key || !feed.has_generator_key)
+    table.require_key("source", R"(expected "udp", "file", "generator" or "linked")");
   try {
     validate_feed_config(feed, max_instruments);
   } catch (const std::invalid_argument& error) {

@@ -5,6 +5,9 @@
 #include <filesystem>
 #include <map>
 
+#include "config/config_sites.hpp"
+#include "config/config_subnets.hpp"
+
 namespace furlong {
 namespace {
 
@@ -23,8 +26,11 @@ void read_roles(ConfigTable& table, TransportKind transport, FileHost& file_host
       host.is_recovery = true;
     } else if (role == "recovery") {
       host.is_recovery = file_host.has_recovery_role = true;
+    } else if (role == "gateway") {
+      host.is_gateway = host.is_recovery = file_host.has_recovery_role = true;
     } else if (role != "relay") {
-      table.reject_value("roles", R"(expected any of "publisher", "recovery", "relay"; a plain receiver has no role)");
+      table.reject_value(
+          "roles", R"(expected any of "publisher", "recovery", "relay", "gateway"; a plain receiver has no role)");
     }
   }
   table.read_boolean("forwarding", host.is_forwarding_allowed);
@@ -39,8 +45,11 @@ void read_roles(ConfigTable& table, TransportKind transport, FileHost& file_host
 
 void read_cpus(ConfigTable& table, const ClusterConfig& cluster, HostConfig& host) {
   read_publisher_threads(table, cluster, host);
+  // A host that pins its threads has chosen its CPUs, so it gets no unpinned one unless it asks.
+  if (!table.has_key("mirror_thread") && host.writer_cpu < 0)
+    host.has_mirror_thread |= cluster.mirror_group != 0 && host.idle_strategy == IdleStrategy::kSpin;
   table.read_integer("recovery_cpu", host.recovery_cpu, kCpuRange);
-  if (host.sender_cpu >= 0 && !host.is_publisher && cluster.transport != TransportKind::kUnicast) {
+  if (host.sender_cpu >= 0 && !host.is_publisher && get_site_transport(cluster, host.site) != TransportKind::kUnicast) {
     table.reject_value("sender_cpu", R"(requires the role "publisher", or network.transport = "unicast")");
   }
   if (host.recovery_cpu >= 0 && !host.is_recovery) {
@@ -86,18 +95,22 @@ FileHost read_host(ConfigTable& table, const ClusterConfig& cluster, bool has_st
   table.read_name("name", host.name);
   host.address = kLoopbackAddress + static_cast<std::uint32_t>(cluster.hosts.size());
   table.read_address("address", host.address, AddressKind::kUnicast);
+  table.accept_key("subnet");
   table.read_address("mirror_address", host.mirror_address, AddressKind::kUnicast);
   if (host.mirror_address != 0 && cluster.mirror_group == 0)
     table.reject_value("mirror_address", "requires network.mirror_group");
-  read_roles(table, cluster.transport, file_host);
+  table.read_name("site", host.site);
+  const TransportKind transport = get_site_transport(cluster, host.site);
+  read_roles(table, transport, file_host);
   table.read_path("directory", host.directory);
-  if (host.is_recovery) host.ring_slots = std::max(kRecoveryRingSlots, get_min_recovery_ring_slots(cluster));
+  host.ring_slots = get_default_ring_slots(cluster, host.is_recovery ? kRecoveryRingSlots : host.ring_slots);
   read_ring_slots(table, host);
   file_host.has_ring_slots = table.has_key("ring_slots");
   if (has_stream_tables) {
-    read_shared_threads(table, cluster.transport, file_host);
+    read_shared_threads(table, transport, file_host);
     table.read_strings("streams", file_host.streams.emplace());
     if (!table.has_key("streams")) file_host.streams.reset();
+    table.read_strings("pinned_partitions", file_host.pinned_partitions);
   } else {
     read_cpus(table, cluster, host);
     file_host.threads = {{host.writer_cpu}, {host.recovery_cpu}};
@@ -126,21 +139,33 @@ void read_publisher_threads(ConfigTable& table, const ClusterConfig& cluster, Ho
   table.read_integer("writer_cpu", host.writer_cpu, kCpuRange);
   table.read_integer("sender_cpu", host.sender_cpu, kCpuRange);
   table.read_integer("mirror_cpu", host.mirror_cpu, kCpuRange);
-  if (host.mirror_cpu >= 0 && (!host.is_publisher || cluster.mirror_group == 0))
-    table.reject_value("mirror_cpu", R"(requires the role "publisher" and network.mirror_group)");
+  host.has_mirror_thread = host.mirror_cpu >= 0;
+  table.read_boolean("mirror_thread", host.has_mirror_thread);
+  if (host.mirror_cpu >= 0 && !host.has_mirror_thread) table.reject_value("mirror_cpu", "mirror_thread is false");
+  const char* const mirror_key = host.mirror_cpu >= 0 ? "mirror_cpu" : "mirror_thread";
+  if (host.has_mirror_thread && cluster.mirror_group == 0)
+    table.reject_value(mirror_key, "requires network.mirror_group");
+  if (host.has_mirror_thread && !host.is_publisher && host.idle_strategy != IdleStrategy::kSpin)
+    table.reject_value(mirror_key, R"(requires the role "publisher", or idle = "spin")");
   if (host.idle_strategy != IdleStrategy::kSpin) return;
   if (host.sender_cpu >= 0 && host.sender_cpu == host.writer_cpu) table.reject_value("sender_cpu", kCpuRule);
   if (host.mirror_cpu >= 0 && (host.mirror_cpu == host.writer_cpu || host.mirror_cpu == host.sender_cpu))
     table.reject_value("mirror_cpu", kCpuRule);
 }
 
-std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster, bool has_stream_tables) {
+std::vector<FileHost> read_hosts(std::vector<ConfigTable>& tables, ClusterConfig& cluster, bool has_stream_tables) {
   std::vector<FileHost> hosts;
   std::map<std::string, std::string> names;
   std::map<std::uint32_t, std::string> addresses;
   std::map<std::filesystem::path, std::string> directories;
+  std::vector<ConfigTable> host_tables;
+  // The listed hosts come first, because a machine that has one's address does not join by a subnet.
+  std::ranges::stable_partition(tables, [](const ConfigTable& table) { return !table.has_key("subnet"); });
   for (ConfigTable& table : tables) {
-    hosts.push_back(read_host(table, cluster, has_stream_tables));
+    FileHost file_host = read_host(table, cluster, has_stream_tables);
+    if (table.has_key("subnet") && !read_subnet(table, cluster, file_host.config)) continue;
+    hosts.push_back(std::move(file_host));
+    host_tables.push_back(table);
     const HostConfig& host = cluster.hosts.emplace_back(hosts.back().config);
     require_unique(table, "name", host.name, host, names, "names must be unique");
     require_unique(table, "address", host.address, host, addresses, "addresses must be unique");
@@ -158,6 +183,8 @@ std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& c
                      directories, "hosts that share a machine need different directories");
     }
   }
+  tables = std::move(host_tables);
+  cluster.set_hosts(cluster.hosts);
   return hosts;
 }
 

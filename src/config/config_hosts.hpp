@@ -16,15 +16,19 @@ struct FileHost {
   bool has_recovery_role = false;  // Unlike config.is_recovery, the role "publisher" does not imply it.
   bool has_ring_slots = false;
   std::optional<std::vector<std::string>> streams;  // Those that it takes. Empty: all.
+  std::vector<std::string> pinned_partitions;       // Those that it takes without a reader's demand.
 };
 
-// Also sets cluster.hosts. Read [network] first.
-[[nodiscard]] std::vector<FileHost> read_hosts(std::span<ConfigTable> tables, ClusterConfig& cluster,
+// Also sets cluster.hosts and cluster.subnets. Read [network] first. A table with a subnet yields a host only on a
+// machine that is to join by it. Afterwards `tables` has those of the hosts.
+[[nodiscard]] std::vector<FileHost> read_hosts(std::vector<ConfigTable>& tables, ClusterConfig& cluster,
                                                bool has_stream_tables);
 
-// A server's ring must outlast the recovery of a large table.
-[[nodiscard]] inline std::uint64_t get_min_recovery_ring_slots(const ClusterConfig& cluster) noexcept {
-  return 2 * std::bit_ceil<std::uint64_t>(cluster.max_instruments);
+// A ring must outlast a snapshot of a large table. A host or a reader would otherwise need the next one at once.
+[[nodiscard]] inline std::uint64_t get_default_ring_slots(const ClusterConfig& cluster,
+                                                          std::uint64_t min_slots) noexcept {
+  const bool is_large = cluster.max_instruments > ClusterConfig().max_instruments;
+  return std::max(min_slots, is_large ? 2 * std::bit_ceil<std::uint64_t>(cluster.max_instruments) : 0);
 }
 
 // These read keys that a stream can override.

@@ -17,6 +17,7 @@ constexpr std::uint32_t kPortCountPerStream = 5;
 // An eighth of those of a file's only stream: 100 ms at 1.3M updates/s.
 constexpr std::uint64_t kRingSlots = 1U << 17U;
 constexpr std::uint64_t kRecoveryRingSlots = 1U << 18U;
+constexpr std::uint32_t kLinePortCountPerPartition = 2;  // Lines A and B often have consecutive ports.
 
 template <typename Cluster>
 auto list_groups(Cluster& cluster) {
@@ -32,6 +33,8 @@ void read_groups(ConfigTable& stream_table, Config& config) {
     if (*group == 0) continue;
     *group += kGroupCountPerStream * config.number;
     table.read_address(key, *group, AddressKind::kMulticast);
+    if (table.has_key(key) && !table.is_overridden(key))
+      *group += kGroupCountPerStream * config.cluster.partition_index;
     if (is_multicast_address(*group)) continue;
     stream_table.reject_value("number", fmt::format("gives {}={}, which is no multicast address; lower network.{}", key,
                                                     format_address(*group), key));
@@ -44,13 +47,18 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
   return std::ranges::find(names, name) != names.end();
 }
 
+// A stream's name stands for all of its partitions.
+bool contains_stream(const std::vector<std::string>& names, const std::string& stream) {
+  return std::ranges::any_of(names, [&](const std::string& name) { return is_part_of_stream(stream, name); });
+}
+
 std::vector<std::string> read_publisher_names(ConfigTable& table, std::span<const FileHost> hosts,
                                               const std::string& stream) {
   std::vector<std::string> names;
   std::vector<std::string> host_names;
   for (const FileHost& host : hosts) {
     host_names.push_back(host.config.name);
-    if (host.config.is_publisher && (!host.streams || contains_name(*host.streams, stream)))
+    if (host.config.is_publisher && (!host.streams || contains_stream(*host.streams, stream)))
       names.push_back(host.config.name);
   }
   table.read_strings("publishers", names);
@@ -93,8 +101,18 @@ void claim_feed_lines(const ConfigTable& table, const Config& config, StreamReso
 void validate_host(const ConfigTable& table, const FileHost& host, const ClusterFile& file) {
   const std::string& name = host.config.name;
   for (const std::string& stream : host.streams.value_or(std::vector<std::string>{})) {
-    if (std::ranges::none_of(file.streams, [&](const Config& config) { return config.cluster.stream == stream; }))
+    if (std::ranges::none_of(file.streams,
+                             [&](const Config& config) { return is_part_of_stream(config.cluster.stream, stream); }))
       table.reject_value("streams", fmt::format(R"(no [[streams]] table has the name "{}")", escape_text(stream)));
+  }
+  for (const std::string& stream : host.pinned_partitions) {
+    if (std::ranges::none_of(list_host_streams(file, name, Role::kReader), [&](const Config* config) {
+          return config->cluster.is_partition() && is_part_of_stream(config->cluster.stream, stream);
+        })) {
+      table.reject_value(
+          "pinned_partitions",
+          fmt::format(R"(the host takes no partition of "{}"; expected STREAM or STREAM+INDEX)", escape_text(stream)));
+    }
   }
   const std::vector<const Config*> published_streams = list_host_streams(file, name, Role::kPublisher);
   if (table.has_key("writer_cpu") && !published_streams.empty() &&
@@ -123,12 +141,67 @@ void validate_host(const ConfigTable& table, const FileHost& host, const Cluster
 
 }  // namespace
 
+PartitionRule read_partition_rule(ConfigTable& table) {
+  std::vector<std::string> boundaries;
+  table.read_strings("partition_boundaries", boundaries);
+  auto count = static_cast<std::uint32_t>(boundaries.size() + 1);
+  table.read_integer("partitions", count, {1, kMaxPartitionCount});
+  table.accept_key("partition");
+  try {
+    return PartitionRule(count, std::move(boundaries));
+  } catch (const std::invalid_argument& error) {
+    table.reject_value("partition_boundaries", error.what());
+  }
+}
+
+std::vector<ConfigTable> list_partition_tables(ConfigTable table) {
+  std::vector<ConfigTable> tables(read_partition_rule(table).get_count(), table);
+  ConfigTable partitions = table.get_table("partition");
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const ConfigTable overrides = partitions.get_table(std::to_string(index));
+    for (const char* const key :
+         {"name", "number", "partitions", "partition_boundaries", "partition", "user_kind_count", "book_depth"}) {
+      if (overrides.has_key(key)) overrides.reject_value(key, "is the same for all partitions; set it in [[streams]]");
+    }
+    tables[index].override_keys(overrides);
+  }
+  partitions.reject_unknown_keys();
+  return tables;
+}
+
+void adapt_partition_feed(const ConfigTable& table, Config& config) {
+  FeedConfig& feed = config.feed;
+  const std::uint32_t index = config.cluster.partition_index;
+  for (const auto& [key, line] : {std::pair("line_a", &feed.line_a), std::pair("line_b", &feed.line_b)}) {
+    if (line->port == 0 || table.is_overridden(key)) continue;
+    const std::uint32_t port = line->port + kLinePortCountPerPartition * index;
+    if (port > UINT16_MAX)
+      table.reject_value(key, fmt::format("gives partition {} the port {}; lower it", index, port));
+    line->port = static_cast<std::uint16_t>(port);
+  }
+  if (feed.session_file && !table.is_overridden("session_file"))
+    feed.session_file = get_partition_name(*feed.session_file, index);
+  if (table.has_key("symbol_roots")) return;
+  // The default root would leave all partitions but one empty.
+  feed.generator.symbol_roots.clear();
+  for (char first = 'A'; first <= 'Z'; ++first) {
+    for (char second = 'A'; second <= 'Z'; ++second) feed.generator.symbol_roots.push_back({second, first});
+  }
+}
+
 void read_stream_identity(ConfigTable& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
   table.read_name("name", cluster.stream);
   table.require_key("name", "each stream needs a name");
   table.read_integer("number", config.number, {1, kMaxStreamNumber});
   table.require_key("number", "each stream needs its own number, which selects its groups and its publishers' ports");
+  if (cluster.is_partition()) cluster.stream = get_partition_name(cluster.stream, cluster.partition_index);
+  config.number += cluster.partition_index;
+  if (config.number > kMaxStreamNumber) {
+    table.reject_value("number",
+                       fmt::format("{} partitions take as many numbers from this one on, and the highest is {}",
+                                   cluster.partition_rule.get_count(), kMaxStreamNumber));
+  }
   const std::uint32_t port_offset = kPortCountPerStream * config.number;
   if (std::max(cluster.base_port, config.metrics.base_port) + port_offset + kPortCountPerStream > UINT16_MAX + 1)
     table.reject_value("number", "gives ports above 65535; lower network.base_port and metrics.base_port");
@@ -145,11 +218,16 @@ void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Conf
   for (const FileHost& file_host : hosts) {
     HostConfig host = file_host.config;
     host.is_publisher = contains_name(publisher_names, host.name);
-    if (!host.is_publisher && file_host.streams && !contains_name(*file_host.streams, config.cluster.stream)) continue;
+    if (!host.is_publisher && file_host.streams && !contains_stream(*file_host.streams, config.cluster.stream))
+      continue;
     host.is_recovery = host.is_publisher || file_host.has_recovery_role;
-    if (!file_host.has_ring_slots)
+    host.is_pinned = contains_stream(file_host.pinned_partitions, config.cluster.stream);
+    host.is_on_demand = config.cluster.is_partition() && !host.is_recovery && !host.is_pinned;
+    if (!file_host.has_ring_slots) {
+      const std::uint64_t factor = config.cluster.is_partition() ? 8 : 1;  // Only a busy stream has partitions.
       host.ring_slots =
-          host.is_recovery ? std::max(kRecoveryRingSlots, get_min_recovery_ring_slots(config.cluster)) : kRingSlots;
+          get_default_ring_slots(config.cluster, factor * (host.is_recovery ? kRecoveryRingSlots : kRingSlots));
+    }
     read_ring_slots(table, host);
     const auto& [writer_cpus, recovery_cpus] = file_host.threads;
     host.writer_cpu = writer_cpus[get_thread_index(config, writer_cpus.size())];
@@ -172,8 +250,8 @@ void read_stream_hosts(ConfigTable& table, std::span<const FileHost> hosts, Conf
 }
 
 void read_batch_intervals(std::span<ConfigTable> stream_tables, ClusterFile& file) {
-  // Half of a thread's time then goes to datagrams.
-  constexpr std::int64_t kIntervalPerStreamNs = 4 * kMicrosecondNs;
+  // A quarter of a thread's time then goes to datagrams. With half, a burst of 10M updates/s can exceed the rest.
+  constexpr std::int64_t kIntervalPerStreamNs = 8 * kMicrosecondNs;
   for (std::size_t host_index = 0; host_index < file.threads.size(); ++host_index) {
     const std::size_t thread_count = file.threads[host_index].writer_cpus.size();
     const std::vector<const Config*> streams =
@@ -204,8 +282,14 @@ void validate_streams(std::span<ConfigTable> stream_tables, std::span<ConfigTabl
     resources.claim_resource(table, "name", config,
                              fmt::format("stream_id={:#x}", get_stream_id(config.cluster.stream)),
                              "names must be unique");
+    if (config.cluster.is_partition() && config.cluster.partition_index == 0) {
+      resources.claim_resource(
+          table, "name", config,
+          fmt::format("stream_id={:#x}", get_stream_id(get_whole_stream_name(config.cluster.stream))),
+          "names must be unique");
+    }
     resources.claim_resource(table, "number", config, fmt::format("number={}", config.number),
-                             "numbers must be unique");
+                             "numbers must be unique, and each partition takes one");
     for (const auto& [key, group] : list_groups(config.cluster)) {
       if (*group == 0 || config.cluster.transport != TransportKind::kMulticast) continue;
       resources.claim_resource(table.get_table("network"), key, config, "the group " + format_address(*group),

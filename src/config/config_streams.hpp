@@ -9,7 +9,14 @@ namespace furlong {
 
 inline constexpr std::uint32_t kMaxStreamNumber = 255;
 
-// Reads the name and the number, and sets the groups and ports that follow from the number. `config` has the file's.
+// One for each partition of `table`'s stream: `table` with the keys of its [streams.partition.INDEX].
+[[nodiscard]] std::vector<ConfigTable> list_partition_tables(ConfigTable table);
+[[nodiscard]] PartitionRule read_partition_rule(ConfigTable& table);
+// Gives a partition its own lines and session file. `table` is its [feed].
+void adapt_partition_feed(const ConfigTable& table, Config& config);
+
+// Reads the name and the number, and sets the groups and ports that follow from the number. `config` has the file's,
+// and the partition's rule and index.
 void read_stream_identity(ConfigTable& table, Config& config);
 
 // Sets config.cluster.hosts to those of `hosts` that take the stream, with their roles and settings in it.

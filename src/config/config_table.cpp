@@ -64,6 +64,19 @@ void ConfigTable::inherit_keys(const ConfigTable& defaults) {
   layers_.insert(layers_.end(), defaults.layers_.begin(), defaults.layers_.end());
 }
 
+void ConfigTable::override_keys(const ConfigTable& overrides) {
+  if (overrides.layers_.front().table->empty()) return;
+  layers_.insert(layers_.begin(), overrides.layers_.front());
+  ++own_layer_count_;
+}
+
+ConfigTable ConfigTable::get_own_keys() const {
+  ConfigTable result = *this;
+  result.layers_.resize(own_layer_count_);
+  result.known_keys_.clear();
+  return result;
+}
+
 const ConfigTable::Layer& ConfigTable::find_layer(std::string_view key) const {
   const auto layer = std::ranges::find_if(layers_, [&](const Layer& other) { return other.table->contains(key); });
   return layer != layers_.end() ? *layer : layers_.front();
@@ -79,6 +92,7 @@ ConfigTable ConfigTable::get_table(std::string_view key) {
   accept_key(key);
   ConfigTable result(empty_table, path_, "");
   result.layers_.clear();
+  result.own_layer_count_ = own_layer_count_;
   for (const auto& [table, key_prefix] : layers_) {
     const toml::node* node = table->get(key);
     if (node != nullptr && !node->is_table()) {
@@ -255,7 +269,9 @@ void ConfigTable::reject_unknown_keys() const {
   for (const Layer& layer : layers_) reject_unknown_keys(layer);
 }
 
-void ConfigTable::reject_unknown_own_keys() const { reject_unknown_keys(layers_.front()); }
+void ConfigTable::reject_unknown_own_keys() const {
+  for (std::size_t index = 0; index < own_layer_count_; ++index) reject_unknown_keys(layers_[index]);
+}
 
 void ConfigTable::reject_unknown_keys(const Layer& layer) const {
   for (const auto& [key, node] : *layer.table) {

@@ -33,6 +33,11 @@ class ConfigTable {
 
   // Makes each key that this table lacks read as that of `defaults`, also in the tables that get_table returns.
   void inherit_keys(const ConfigTable& defaults);
+  // Makes each key of `overrides` read instead of this table's. Both count as its own keys.
+  void override_keys(const ConfigTable& overrides);
+  [[nodiscard]] bool is_overridden(std::string_view key) const {
+    return own_layer_count_ > 1 && layers_.front().table->contains(key);
+  }
 
   // An absent table reads as an empty one.
   [[nodiscard]] ConfigTable get_table(std::string_view key);
@@ -88,7 +93,7 @@ class ConfigTable {
   // The same, but not for inherited keys.
   void reject_unknown_own_keys() const;
   // The same table without its inherited keys, and with none asked for.
-  [[nodiscard]] ConfigTable get_own_keys() const { return {*layers_.front().table, path_, layers_.front().key_prefix}; }
+  [[nodiscard]] ConfigTable get_own_keys() const;
   // "PATH:LINE" of the key, or of the table if the key is absent.
   [[nodiscard]] std::string get_location(std::string_view key) const;
   // Throws "PATH:LINE: KEY = VALUE: RULE".
@@ -108,6 +113,7 @@ class ConfigTable {
                                                          bool requires_power_of_two);
 
   std::vector<Layer> layers_;  // The table itself, and then those that it inherits from.
+  std::size_t own_layer_count_ = 1;
   std::string path_;
   std::vector<std::string> known_keys_;
 };

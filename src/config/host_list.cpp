@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "core/stream_name.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
@@ -20,8 +21,9 @@ std::string describe_fixed_hosts(const ClusterConfig& cluster, const ClusterConf
   std::vector<std::string> descriptions;
   for (const HostConfig& host : cluster.hosts) {
     if (!host.is_recovery || !has_host(other, host.address)) continue;
-    descriptions.push_back(fmt::format("{} {}{} recovery", host.name, format_address(host.address),
-                                       host.is_publisher ? " publisher" : ""));
+    descriptions.push_back(fmt::format("{} {}{}{}{} recovery", host.name, format_address(host.address),
+                                       host.site.empty() ? "" : " site=" + host.site,
+                                       host.is_publisher ? " publisher" : "", host.is_gateway ? " gateway" : ""));
   }
   std::ranges::sort(descriptions);
   return fmt::format("[{}]", fmt::join(descriptions, ", "));
@@ -42,11 +44,25 @@ void require_same_publishers(const ClusterConfig& running, const ClusterConfig& 
     throw ConfigError("the publisher hosts changed, which needs a restart of `furlong up`");
 }
 
-std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const ClusterConfig& reloaded) {
+void require_same_partitions(const ClusterConfig& running, const ClusterConfig& reloaded) {
+  if (reloaded.partition_rule == running.partition_rule) return;
+  throw ConfigError(fmt::format(R"(the partitions of stream "{}" changed, which needs a restart of every daemon)",
+                                get_whole_stream_name(running.stream)));
+}
+
+void require_same_partitions(const ClusterConfig& running, const ClusterFile& reloaded) {
+  for (const Config& config : reloaded.streams) {
+    if (get_whole_stream_name(config.cluster.stream) == get_whole_stream_name(running.stream))
+      require_same_partitions(running, config.cluster);
+  }
+}
+
+void require_reloadable(const ClusterConfig& running, const ClusterConfig& reloaded) {
   if (reloaded.stream != running.stream) {
     throw ConfigError(
         fmt::format(R"(stream changed from "{}" to "{}", which needs a restart)", running.stream, reloaded.stream));
   }
+  require_same_partitions(running, reloaded);
   if (reloaded.publisher_base_port != running.publisher_base_port) {
     throw ConfigError(
         fmt::format(R"(the number or the ports of stream "{}" changed, which needs a restart)", running.stream));
@@ -57,25 +73,6 @@ std::vector<HostConfig> merge_host_lists(const ClusterConfig& running, const Clu
     throw ConfigError(
         fmt::format("the hosts with roles changed from {} to {}, which needs a restart", old_roles, new_roles));
   }
-  std::vector<HostConfig> hosts = running.hosts;
-  for (HostConfig& host : hosts) {
-    if (has_host(reloaded, host.address)) continue;
-    host.is_removed = true;
-    host.is_publisher = host.is_recovery = false;
-  }
-  for (const HostConfig& host : reloaded.hosts) {
-    const auto entry = std::ranges::find(hosts, host.address, &HostConfig::address);
-    if (has_host(running, host.address)) {
-      entry->is_forwarding_allowed = host.is_forwarding_allowed;
-    } else {
-      (entry != hosts.end() ? *entry : hosts.emplace_back()) = host;
-    }
-  }
-  if (hosts.size() > ClusterConfig::kMaxHostCount) {
-    throw ConfigError(fmt::format("with the removed ones, host_count={} exceeds {}, which needs a restart",
-                                  hosts.size(), ClusterConfig::kMaxHostCount));
-  }
-  return hosts;
 }
 
 }  // namespace furlong

@@ -9,12 +9,13 @@ std::string_view describe_result(PublishResult result) noexcept {
     case PublishResult::kAccepted:
       return "accepted";
     case PublishResult::kInvalidKind:
-      return "kind must be quote, trade, status, definition, trade summary, invalidation, or a user-defined kind below "
-             "the stream's user_kind_count; an invalidation must not have the reserved flag 32";
+      return "kind must be quote, trade, status, definition, trade summary, invalidation, a user-defined kind below "
+             "the stream's user_kind_count, or with a book_depth a level that has a price, or a book reset of at most "
+             "that depth and twice as many levels; an invalidation must not have the reserved flag 32";
     case PublishResult::kInvalidInstrumentId:
       return "instrument_id must be below the stream's max_instruments";
     case PublishResult::kInvalidSymbol:
-      return "symbol must be 1 to 24 bytes, padded with NUL";
+      return "symbol must be 1 to 24 bytes, padded with NUL, and belong to the partition that publishes it";
     case PublishResult::kInvalidStatus:
       return "status must be a TradingStatus value";
     case PublishResult::kInvalidSequence:
@@ -42,6 +43,9 @@ std::string_view describe_result(PublishResult result) noexcept {
       return "a feed without sequences can have a standby only if each call has a feed_time_ns and the cluster file "
              "has "
              "feed.max_clock_error; otherwise remove the second publisher, or send the feed with FeedSender";
+    case PublishResult::kUndeclaredEventEnds:
+      return "the call's last update lacks the end-of-event flag; set that flag, or call set_event_ends first: with "
+             "kEachMessage if each message is one event, or with kFlagged if an event can span calls";
   }
   return "invalid result";
 }
@@ -71,6 +75,14 @@ PublishResult validate_update(const Update& update, std::uint32_t max_instrument
     case UpdateKind::kLastTrade:
     case UpdateKind::kInvalidation:
       return PublishResult::kAccepted;
+    case UpdateKind::kBidLevel:
+    case UpdateKind::kAskLevel:
+      return update.level.price != kNoPrice ? PublishResult::kAccepted : PublishResult::kInvalidKind;
+    case UpdateKind::kBookReset: {
+      const auto [depth, level_count] = update.book_reset;
+      return depth != 0 && depth <= kMaxBookDepth && level_count <= 2 * depth ? PublishResult::kAccepted
+                                                                              : PublishResult::kInvalidKind;
+    }
     case UpdateKind::kStatus:
       return update.status <= TradingStatus::kClosed ? PublishResult::kAccepted : PublishResult::kInvalidStatus;
     case UpdateKind::kDefinition:

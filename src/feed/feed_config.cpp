@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 #include <string_view>
 
@@ -25,6 +26,7 @@ void require_range(std::string_view key, Value value, std::type_identity_t<Value
 void validate_schedule(const GeneratorConfig& config) {
   require_range("duration", config.duration_ns, 0, kMaxScheduledTimeNs, "ns");
   require_range("rate", config.rate, 1, kMaxRate);
+  require_range("min_opening_rate", config.min_opening_rate, 1, kMaxRate);
   require_range("burstiness", config.burstiness, 0, 0.9);
   require_range("updates_per_instant", config.updates_per_instant, 1, 1U << 20U);
   if (config.burst_rate == 0) return;
@@ -52,7 +54,13 @@ void validate_lines(const FeedConfig& config) {
 void validate_generator_config(const GeneratorConfig& config) {
   validate_schedule(config);
   require_range("instrument_count", config.instrument_count, 1, kMaxFeedInstruments);
+  const auto is_valid_root = [](const std::string& root) {
+    return root.size() <= 16 && root.find_last_not_of("0123456789") + 1 == root.size();
+  };
+  if (config.symbol_roots.empty() || !std::ranges::all_of(config.symbol_roots, is_valid_root))
+    throw std::invalid_argument("feed.symbol_roots must be one or more texts of up to 16 bytes that end in no digit");
   require_range("max_listing_count", config.max_listing_count, 0, kMaxFeedInstruments);
+  require_range("book_depth", config.book_depth, 0, kMaxBookDepth);
   require_range("zipf_exponent", config.zipf_exponent, 0, 4);
   if (config.hot_set_period_ns != 0) {
     require_range("hot_set_period", config.hot_set_period_ns, kMillisecondNs, kMaxPeriodNs, "ns");

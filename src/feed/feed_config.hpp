@@ -15,11 +15,13 @@ namespace furlong {
 struct GeneratorConfig {
   std::uint64_t seed = 1;
   std::uint32_t instrument_count = 40'000;
-  std::int64_t duration_ns = 0;    // 0: no limit.
-  std::uint64_t update_count = 0;  // 0: no limit.
+  std::vector<std::string> symbol_roots = {"SYM"};  // Instruments take them in turn, each followed by its id.
+  std::int64_t duration_ns = 0;                     // 0: no limit.
+  std::uint64_t update_count = 0;                   // 0: no limit.
 
-  double rate = 2'000'000;  // Updates per second outside the burst intervals.
-  double burst_rate = 0;    // Updates per second inside them. 0: no burst intervals.
+  double rate = 2'000'000;              // Updates per second outside the burst intervals.
+  double burst_rate = 0;                // Updates per second inside them. 0: no burst intervals.
+  double min_opening_rate = 2'000'000;  // An option of `convert`, and no key.
   std::int64_t burst_period_ns = kSecondNs;
   std::int64_t burst_duration_ns = 100 * kMillisecondNs;  // The last part of each period.
   // 0 to 0.9. The spacing of updates varies by this fraction at each of three timescales. 0: evenly spaced.
@@ -34,6 +36,7 @@ struct GeneratorConfig {
   std::int64_t halt_duration_ns = 200 * kMillisecondNs;
   double listings_per_second = 10;  // Mid-day definitions, with ids from instrument_count up.
   std::uint32_t max_listing_count = 1000;
+  std::uint32_t book_depth = 0;  // The stream's, which is a key outside this table.
 };
 
 // Of a live feed. It is no duration: RefreshCycle then derives the period from the number of instruments and the rate.
@@ -47,8 +50,10 @@ struct FeedConfig {
   GeneratorConfig generator;
   bool has_generator_key = false;  // Synthetic prices are never a default.
 
-  std::string path;                   // A binary feed file, feed CSV, DBN file or recording, or a pattern.
-  std::uint32_t user_kind_count = 0;  // The stream's, which is a key outside this table.
+  std::string path;                                // A binary feed file, feed CSV, DBN file or recording, or a pattern.
+  std::uint32_t user_kind_count = 0;               // The stream's, which is a key outside this table.
+  std::uint32_t book_depth = 0;                    // The same.
+  std::vector<std::uint32_t> partition_id_limits;  // Each partition's max_instruments. Empty with one partition.
   CsvOptions csv = CsvOptions();
   double speed = 1;                     // Scheduled times are divided by this factor.
   std::int64_t replay_duration_ns = 0;  // Nonzero: replaces `speed`, so that the file takes this long.

@@ -12,6 +12,7 @@
 #include "feed/files/trace_filters.hpp"
 #include "feed/generator/generator.hpp"
 #include "feed/live/udp_source.hpp"
+#include "feed/partition_router.hpp"
 #include "feed/refreshing_trace.hpp"
 #include "os/logger.hpp"
 
@@ -83,6 +84,7 @@ MeasuredTrace open_file_input(const FeedConfig& config, std::span<const InputFil
                               TraceUse use, std::int64_t max_age_ns) {
   validate_feed_config(config, options.max_instruments);
   options.user_kind_count = config.user_kind_count;
+  options.book_depth = config.book_depth;
   options.csv = config.csv;
   options.report_warning = [](std::string_view message) { get_logger()->warn(message); };
   MeasuredTrace input = measure_files(config, files, options, use);
@@ -131,11 +133,24 @@ std::unique_ptr<PacedSource> make_paced_source(const FeedConfig& config, std::ui
   return std::make_unique<PacedSource>(std::move(input.trace), PacingOptions{.start_time_ns = config.start_time_ns});
 }
 
+std::uint32_t get_feed_id_limit(const FeedConfig& config, const ClusterConfig& cluster) noexcept {
+  return cluster.is_partition() ? PartitionRouter::sum_id_limits(config.partition_id_limits) : cluster.max_instruments;
+}
+
+std::unique_ptr<Trace> make_stream_trace(const FeedConfig& config, const ClusterConfig& cluster, TraceUse use) {
+  std::unique_ptr<Trace> trace = make_trace(config, get_feed_id_limit(config, cluster), use, cluster.max_age_ns);
+  if (!cluster.is_partition()) return trace;
+  return select_partition(std::move(trace), {cluster.partition_rule, config.partition_id_limits},
+                          cluster.partition_index);
+}
+
 std::unique_ptr<FeedSource> make_feed_source(const FeedConfig& config, const ClusterConfig& cluster,
                                              const HostConfig& host, Counters* counters) {
-  if (config.source != FeedSourceKind::kUdp)
-    return make_paced_source(config, cluster.max_instruments, cluster.max_age_ns);
-  validate_feed_config(config, cluster.max_instruments);
+  if (config.source != FeedSourceKind::kUdp) {
+    return std::make_unique<PacedSource>(make_stream_trace(config, cluster, TraceUse::kReplay),
+                                         PacingOptions{.start_time_ns = config.start_time_ns});
+  }
+  validate_feed_config(config, get_feed_id_limit(config, cluster));
   return std::make_unique<UdpSource>(config, cluster, host, counters);
 }
 

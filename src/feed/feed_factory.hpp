@@ -31,7 +31,14 @@ enum class TraceUse : std::uint8_t {
 [[nodiscard]] std::unique_ptr<Trace> make_trace(const FeedConfig& config, std::uint32_t max_instruments, TraceUse use,
                                                 std::int64_t max_age_ns = 0);
 
-// The same for `files` instead of config.path. A conversion without a refresh cycle keeps a recording's snapshots.
+// The ids of the input are below it. With partitions, they are those of the whole stream.
+[[nodiscard]] std::uint32_t get_feed_id_limit(const FeedConfig& config, const ClusterConfig& cluster) noexcept;
+// The part of make_trace that belongs to the stream or the partition of `cluster`.
+[[nodiscard]] std::unique_ptr<Trace> make_stream_trace(const FeedConfig& config, const ClusterConfig& cluster,
+                                                       TraceUse use);
+
+// Like make_trace, for `files` instead of config.path. A conversion without a refresh cycle keeps a recording's
+// snapshots.
 [[nodiscard]] std::unique_ptr<Trace> make_file_trace(const FeedConfig& config, std::span<const InputFile> files,
                                                      FileOptions options, TraceUse use, std::int64_t max_age_ns = 0);
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "furlong/clock.hpp"
@@ -8,6 +9,9 @@
 #include "protocol/sequencer/source_clock.hpp"
 
 namespace furlong {
+
+class LineRacer;
+class RacingWriter;
 
 inline constexpr std::int64_t kFeedHeartbeatIntervalNs = 100 * kMicrosecondNs;
 
@@ -37,6 +41,12 @@ class FeedSource {
 
   // For an operator's reset of the feed: no sequence counts as yielded any more.
   virtual void forget_positions() noexcept {}
+
+  // Before the first poll. If the result is not null, other threads may poll it to stand in for this source's.
+  [[nodiscard]] virtual std::shared_ptr<LineRacer> start_line_racer(const ClusterConfig& /*cluster*/,
+                                                                    RacingWriter& /*writer*/) {
+    return nullptr;
+  }
 
   // True once a finite source has yielded its last update. It keeps yielding heartbeats.
   [[nodiscard]] virtual bool is_finished() const noexcept { return false; }

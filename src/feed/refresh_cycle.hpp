@@ -12,7 +12,8 @@ namespace furlong {
 // Follows a feed's entries, and restates its instruments one by one between events, evenly over cycle_ns.
 //
 // With kDefaultRefreshCycleNs, a cycle takes kMinDefaultCycleNs if the rate allows that: one instrument for each
-// kIdleIntervalNs, plus one for each kEntriesPerRefresh entries. So the schedule depends only on the entries and times.
+// kIdleIntervalNs, plus one for each kEntriesPerRefresh entries. A book counts as one more instrument for each four
+// levels. So the schedule depends only on the entries and times.
 class RefreshCycle {
  public:
   // No page fault delays an entry with an id below max_instruments.
@@ -48,11 +49,12 @@ class RefreshCycle {
   // Emits the next instrument, and returns the time at which it was due. There must be an instrument.
   std::int64_t refresh_instrument(const EmitFunction& emit) {
     position_ns_ += std::max(cycle_ns_ / static_cast<double>(defined_ids_.size()), get_min_interval_ns());
-    entry_credit_ -= std::min(entry_credit_, kEntriesPerRefresh);
+    entry_credit_ -= std::min(entry_credit_, refresh_cost_);
     if (next_index_ == defined_ids_.size()) next_index_ = 0;
     // Only a kTrade could restate a trade without the volume, and readers take that kind for a new trade.
     const std::uint32_t instrument_id = defined_ids_[next_index_++];
     InstrumentState state = table_.get_state(instrument_id);
+    refresh_cost_ = kEntriesPerRefresh * (1 + state.book_depth / 2);
     if (!state.has_valid(kVolumeValid)) state.valid_fields &= ~kTradeValid;
     restate_instrument(instrument_id, state, emit, table_.get_user_values());
     return static_cast<std::int64_t>(std::min<double>(position_ns_, kMaxScheduledTimeNs));
@@ -78,13 +80,14 @@ class RefreshCycle {
   static constexpr std::uint32_t kMaxEntryCredit = 1U << 16U;  // More than one call of a sender usually has.
 
   [[nodiscard]] double get_min_interval_ns() const noexcept {
-    return idle_interval_ns_ * (kEntriesPerRefresh - std::min(entry_credit_, kEntriesPerRefresh)) / kEntriesPerRefresh;
+    return idle_interval_ns_ * (refresh_cost_ - std::min(entry_credit_, refresh_cost_)) / kEntriesPerRefresh;
   }
   [[nodiscard]] bool is_listed(std::uint32_t id) const noexcept { return id < is_listed_.size() && is_listed_[id]; }
 
   double cycle_ns_;
   double idle_interval_ns_;
-  std::uint32_t entry_credit_ = 0;  // Entries that no refresh has counted yet.
+  std::uint32_t entry_credit_ = 0;                   // Entries that no refresh has counted yet.
+  std::uint32_t refresh_cost_ = kEntriesPerRefresh;  // Of the last refresh, in entries.
   MarketTable table_;
   std::vector<std::uint32_t> defined_ids_;  // Each once, also if it has lost its symbol and got another.
   std::vector<bool> is_listed_;             // By id.

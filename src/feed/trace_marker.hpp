@@ -65,6 +65,13 @@ inline void set_arrival_lag(Update& live_marker, std::int64_t lag_ns) noexcept {
 
 [[nodiscard]] inline bool has_gap_cause(const Update& end_marker) noexcept { return end_marker.payload_words[2] != 0; }
 
+// Empty also for a cause of a later release.
+[[nodiscard]] inline std::optional<GapCause> find_gap_cause(const Update& end_marker) noexcept {
+  const std::uint64_t value = end_marker.payload_words[2] - 1;
+  if (value > static_cast<std::uint64_t>(GapCause::kSymbolChange)) return std::nullopt;
+  return static_cast<GapCause>(value);
+}
+
 inline void set_gap_cause(Update& end_marker, GapCause cause) noexcept {
   end_marker.payload_words[2] = static_cast<std::uint64_t>(cause) + 1;
 }

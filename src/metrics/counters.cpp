@@ -131,6 +131,21 @@ constexpr auto kDescriptions = std::to_array<CounterDescription>({
     {kFeedRepairRequests, "feed_repair_requests", "Requests to the live feed's sender for lost updates", kTotal,
      kPublisher},
     {kFeedRepairDatagrams, "feed_repair_datagrams", "Valid datagrams that answered those", kTotal, kPublisher},
+    {kPeakUpdateRate, "peak_update_rate", "Most updates a second in any 100 ms of the last minute", kGauge, kWriters},
+    {kInstruments, "instruments", "Instrument ids in use", kGauge, kWriters},
+    {kMaxInstruments, "max_instruments", "Instrument ids that the segment has", kGauge, kWriters},
+    {kRingSlots, "ring_slots", "Slots of the host's ring", kGauge, kWriters},
+    {kJoinedHosts, "joined_hosts", "Hosts that hold a lease", kGauge, kDaemons},
+    {kIsGatewayActive, "is_gateway_active", "1 if this gateway takes the stream from the link for its site", kGauge,
+     kReceiver},
+    {kLinkSourceAddress, "link_source_address", "IPv4 address of the gateway that this one takes the stream from",
+     kGauge, kReceiver},
+    {kLinkLiveBytes, "link_live_bytes", "Bytes of live data sent to other gateways", kTotal, kReceiver},
+    {kLinkRecoveryBytes, "link_recovery_bytes", "Bytes of repairs and snapshots sent to other gateways", kTotal,
+     kReceiver},
+    {kMirrorThreadUpdates, "mirror_thread_updates", "Updates that reached the ring by another thread than its owner",
+     kTotal, kWriters},
+    {kTakeoverReason, "takeover_reason", "Why this publisher started its last epoch", kGauge, kPublisher},
 });
 static_assert(kDescriptions.size() <= Counters::kCapacity);
 
@@ -138,6 +153,14 @@ static_assert(kDescriptions.size() <= Counters::kCapacity);
 
 std::string_view get_name(Role role) noexcept {
   return select_name(role, {"reader", "receiver", "publisher", "recovery"});
+}
+
+std::string_view get_name(DataStage stage) noexcept {
+  return select_name(stage, {"feed", "publication", "sending", "forwarding", "receipt"});
+}
+
+std::string_view get_name(DaemonThread thread) noexcept {
+  return select_name(thread, {"publisher", "sender", "mirror", "follower", "receiver", "relay", "recovery"});
 }
 
 std::span<const CounterDescription> get_counter_descriptions() noexcept { return kDescriptions; }

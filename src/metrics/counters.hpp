@@ -1,14 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <atomic>
-#include <bit>
 #include <cstdint>
 #include <span>
 #include <string_view>
 
 #include "metrics/reader_events.hpp"
+#include "metrics/stage_counters.hpp"
 #include "metrics/stale_reason.hpp"
 
 namespace furlong {
@@ -124,6 +122,21 @@ enum class Counter : std::uint8_t {
   // Publisher with a live feed
   kFeedRepairRequests,
   kFeedRepairDatagrams,
+  // Writers
+  kPeakUpdateRate,
+  kInstruments,
+  kMaxInstruments,
+  kRingSlots,
+  // Membership and sites
+  kJoinedHosts,
+  kIsGatewayActive,
+  kLinkSourceAddress,
+  kLinkLiveBytes,
+  kLinkRecoveryBytes,
+  // Writers
+  kMirrorThreadUpdates,
+  // Publisher
+  kTakeoverReason,
 };
 
 struct CounterDescription {
@@ -139,22 +152,6 @@ struct CounterDescription {
 }
 
 [[nodiscard]] std::span<const CounterDescription> get_counter_descriptions() noexcept;
-
-// A value with one writing thread, so an increment needs no locked instruction.
-class SharedValue {
- public:
-  void set(std::uint64_t value) noexcept { value_.store(value, std::memory_order_relaxed); }
-  void add(std::uint64_t amount = 1) noexcept { set(get() + amount); }
-  // For a value that several threads increment.
-  void add_concurrently(std::uint64_t amount = 1) noexcept { value_.fetch_add(amount, std::memory_order_relaxed); }
-  void raise_to(std::uint64_t value) noexcept {
-    if (value > get()) set(value);
-  }
-  [[nodiscard]] std::uint64_t get() const noexcept { return value_.load(std::memory_order_relaxed); }
-
- private:
-  std::atomic<std::uint64_t> value_{0};
-};
 
 // What one host has cost a recovery server.
 struct HostCounters {
@@ -189,7 +186,7 @@ struct alignas(64) PathCounters {
 // One process's counters. They live in its statistics file, or in private memory in tests.
 struct Counters {
   static constexpr std::size_t kCapacity = 160;
-  static constexpr std::size_t kLatencyBucketCount = 40;
+  static constexpr std::size_t kLatencyBucketCount = std::tuple_size_v<DurationHistogram>;
   static constexpr std::size_t kMaxHostCount = 1024;
   static constexpr std::size_t kMaxPathCount = 63;
 
@@ -197,20 +194,25 @@ struct Counters {
   struct alignas(64) PaddedValue : SharedValue {};
 
   std::array<PaddedValue, kCapacity> values;
-  // A reader's updates by their age at delivery. Bucket i counts ages below 2^i ns and at least 2^(i-1) ns.
-  std::array<SharedValue, kLatencyBucketCount> latency_buckets;
+  DurationHistogram latency_buckets;  // A reader's updates by their age at delivery.
   std::array<StaleTotals, kStaleReasonCount> stale_totals;
   ReaderEventRing events;
   std::array<HostCounters, kMaxHostCount> hosts;  // In configuration order; address 0 ends the list.
   std::array<PathCounters, kMaxPathCount + 1> paths;
+  std::array<StageCounters, kStageCount> stages;
+  std::array<PaddedValue, kDaemonThreadCount> busy_times_ns;  // In passes that had work.
+  PublisherClockOffset publisher_clock;
 
   [[nodiscard]] SharedValue& operator[](Counter counter) noexcept { return values[static_cast<std::size_t>(counter)]; }
   [[nodiscard]] const SharedValue& operator[](Counter counter) const noexcept {
     return values[static_cast<std::size_t>(counter)];
   }
+  [[nodiscard]] StageCounters& operator[](DataStage stage) noexcept { return stages[static_cast<std::size_t>(stage)]; }
+  void add_busy_time(DaemonThread thread, std::int64_t duration_ns) noexcept {
+    busy_times_ns[static_cast<std::size_t>(thread)].add(static_cast<std::uint64_t>(duration_ns));
+  }
   [[nodiscard]] static std::size_t get_latency_bucket(std::int64_t latency_ns) noexcept {
-    constexpr std::int64_t kMaxLatencyNs = std::int64_t{1} << (kLatencyBucketCount - 2);
-    return std::bit_width(static_cast<std::uint64_t>(std::clamp<std::int64_t>(latency_ns, 0, kMaxLatencyNs)));
+    return get_duration_bucket(latency_ns);
   }
 };
 

@@ -17,6 +17,8 @@ void FeedPublisher::start() {
   node_ = std::make_unique<PublisherNode>(
       cluster, host_, PublisherNode::Options{.is_feed_shared = is_feed_shared_, .is_replay = !is_feed_shared_});
   if (!source_) source_ = make_feed_source(config_.feed, cluster, host_, &node_->get_host().get_context().counters);
+  if (RacingInputs* const inputs = node_->get_racing_inputs())
+    inputs->set_line_racer(source_->start_line_racer(cluster, inputs->get_writer()));
 }
 
 void FeedPublisher::poll_feed() {
@@ -33,7 +35,9 @@ void FeedPublisher::poll_feed() {
     node_->add_clock_sample(*sample);
   const FeedBatch* const polled = source_->poll(now_ns);
   if (polled != nullptr) node_->admit_batch(*polled, now_ns);
-  if (polled != nullptr || source_->has_backlog()) {
+  const bool has_input = polled != nullptr || source_->has_backlog();
+  busy_timer_.record_pass(node_->get_host().get_context().counters, now_ns, has_input);
+  if (has_input) {
     node_->poll_if_due(now_ns);
   } else if (!node_->poll()) {
     idler_.wait();

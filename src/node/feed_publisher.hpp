@@ -4,6 +4,7 @@
 
 #include "config/config.hpp"
 #include "feed/feed_source.hpp"
+#include "metrics/busy_timer.hpp"
 #include "node/idle.hpp"
 #include "node/publisher_node.hpp"
 
@@ -37,6 +38,7 @@ class FeedPublisher {
   std::unique_ptr<PublisherNode> node_;
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
   Idler idler_;
+  BusyTimer busy_timer_{DaemonThread::kPublisher};
   bool is_source_started_ = false;
   bool is_interruption_logged_ = false;
   PublishResult logged_rejection_ = PublishResult::kAccepted;

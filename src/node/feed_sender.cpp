@@ -3,17 +3,21 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "config/config.hpp"
 #include "config/config_values.hpp"
+#include "core/no_time.hpp"
 #include "feed/feed_source.hpp"
 #include "feed/live/session_clock.hpp"
 #include "feed/live/threaded_line_sender.hpp"
+#include "feed/partition_router.hpp"
 #include "feed/refresh_cycle.hpp"
 #include "feed/wall_clock.hpp"
+#include "node/event_end_policy.hpp"
 #include "os/logger.hpp"
 #include "protocol/sequencer/update_check.hpp"
 
@@ -42,12 +46,23 @@ LineSenderOptions select_lines(const Config& config, const std::string& address_
   return options;
 }
 
-}  // namespace
+std::vector<LineSenderOptions> list_lines(std::span<const Config* const> partitions, const std::string& address_text) {
+  std::vector<LineSenderOptions> lines;
+  for (const Config* config : partitions) {
+    LineSenderOptions& options = lines.emplace_back(select_lines(*config, address_text));
+    options.retained_bytes /= (partitions.size() + 3) / 4;  // They share the rate of one thread.
+  }
+  return lines;
+}
 
-class FeedSender::Implementation {
+// Numbers, dates and refreshes the feed of one partition.
+class PartitionSender {
  public:
-  Implementation(const Config& config, const FeedSenderOptions& options)
-      : lines_(select_lines(config, options.address), options.queues_updates),
+  // line_index selects the partition in `lines`, which outlives this.
+  PartitionSender(const Config& config, const FeedSenderOptions& options, ThreadedLineSender& lines,
+                  std::size_t line_index)
+      : lines_(lines),
+        line_index_(line_index),
         cluster_(config.cluster),
         clock_(config.feed.session_file.value_or("/dev/shm/furlong-" + cluster_.stream + ".feed-session"),
                cluster_.clock_drift_ppm / 2, get_wall_offset_ns),
@@ -58,7 +73,11 @@ class FeedSender::Implementation {
 
   PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
     if (updates.empty() && arrival_time_ns < time_ns_ + kFeedHeartbeatIntervalNs) return PublishResult::kAccepted;
-    now_ns_ = get_time_ns();
+    return send(updates, arrival_time_ns, get_time_ns());
+  }
+
+  PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
+    now_ns_ = now_ns;
     if (!is_valid_arrival_time(arrival_time_ns, now_ns_)) [[unlikely]] {
       if (!updates.empty()) report_feed_gap();
       return PublishResult::kInvalidArrivalTime;
@@ -95,12 +114,12 @@ class FeedSender::Implementation {
     if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
   }
 
-  [[nodiscard]] bool is_call_interrupted() const noexcept { return lines_.is_call_interrupted(); }
+  // Among several partitions, whose heartbeats at the usual interval would take the whole thread.
+  [[nodiscard]] std::int64_t get_heartbeat_time_ns() const noexcept {
+    return time_ns_ + std::max(cluster_.max_age_ns / 4, kFeedHeartbeatIntervalNs);
+  }
   [[nodiscard]] FeedPosition get_position() const noexcept {
     return {static_cast<std::uint64_t>(session_start_ns_), next_sequence_};
-  }
-  [[nodiscard]] std::uint64_t get_failed_send_count() const noexcept {
-    return lines_.get_statistics().send_errors.get() + lines_.get_statistics().sends_blocked.get();
   }
 
  private:
@@ -125,11 +144,12 @@ class FeedSender::Implementation {
 
   void send_batch(std::span<const Update> updates) noexcept {
     const FeedBatch message{session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates};
-    lines_.send(message, clock_.get_bound(), now_ns_);
+    lines_.send(line_index_, message, clock_.get_bound(), now_ns_);
     next_sequence_ += updates.size();
   }
 
-  // As a publisher does, so that a refresh never restates a value that an invalid update could have changed.
+  // As a publisher does, so that a refresh never restates a value that an invalid update could have changed, and never
+  // ends that update's event.
   PublishResult apply_updates(std::span<const Update> updates) noexcept {
     PublishResult first_error = PublishResult::kAccepted;
     for (const Update& update : updates) {
@@ -137,13 +157,13 @@ class FeedSender::Implementation {
       if (first_error == PublishResult::kAccepted) first_error = result;
       if (!refresh_cycle_) continue;
       const bool is_applicable = result == PublishResult::kAccepted || update.kind == UpdateKind::kFeedGap;
-      refresh_cycle_->apply_entry(is_applicable ? update : make_replacement(update, cluster_.max_instruments),
-                                  time_ns_);
+      refresh_cycle_->apply_entry(is_applicable ? update : make_publishable(update, cluster_), time_ns_);
     }
     return first_error;
   }
 
-  ThreadedLineSender lines_;
+  ThreadedLineSender& lines_;
+  std::size_t line_index_;
   ClusterConfig cluster_;
   SessionClock clock_;
   std::int64_t refresh_cycle_ns_;
@@ -156,24 +176,121 @@ class FeedSender::Implementation {
   bool has_unsent_jump_ = false;
 };
 
-FeedSender::FeedSender(const FeedSenderOptions& options)
-    : implementation_(std::make_unique<Implementation>(load_config(options.config_path, options.stream), options)) {}
+}  // namespace
+
+class FeedSender::Implementation {
+ public:
+  Implementation(std::span<const Config* const> configs, const FeedSenderOptions& options)
+      : lines_(list_lines(configs, options.address), options.queues_updates) {
+    for (const Config* config : configs)
+      partitions_.push_back(std::make_unique<PartitionSender>(*config, options, lines_, partitions_.size()));
+    if (configs.size() == 1) return;
+    const Config& first = *configs.front();
+    router_.emplace(first.cluster.partition_rule, first.feed.partition_id_limits);
+    whole_config_ = {.max_instruments = router_->get_id_limit(),
+                     .user_kind_count = first.cluster.user_kind_count,
+                     .book_depth = first.cluster.book_depth};
+    router_->reserve_outputs(kMaxRoutedCount * PartitionRouter::kMaxOutputCount + 1);
+  }
+
+  PublishResult send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+    return event_end_policy_.publish_updates(updates, false, [&](auto batch) {
+      return router_ ? send_routed(batch, arrival_time_ns) : partitions_.front()->send(batch, arrival_time_ns);
+    });
+  }
+  void set_event_ends(EventEnds event_ends) { event_end_policy_.set_event_ends(event_ends); }
+  void report_feed_gap() noexcept { std::ranges::for_each(partitions_, &PartitionSender::report_feed_gap); }
+  void end_session() {
+    std::ranges::for_each(partitions_, &PartitionSender::end_session);
+    if (router_) router_->forget_instruments();
+    has_updates_ = false;
+  }
+
+  [[nodiscard]] FeedPosition get_position() const noexcept {
+    FeedPosition position{0, 1};
+    for (const auto& partition : partitions_) {
+      position.session_id = std::max(position.session_id, partition->get_position().session_id);
+      position.next_sequence += partition->get_position().next_sequence - 1;
+    }
+    return position;
+  }
+  [[nodiscard]] const ThreadedLineSender& get_lines() const noexcept { return lines_; }
+
+ private:
+  static constexpr std::size_t kMaxRoutedCount = 8192;  // Between two sends.
+  static constexpr std::size_t kPrefetchDistance = 16;
+
+  PublishResult send_routed(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
+    if (updates.empty() && arrival_time_ns < next_heartbeat_ns_) return PublishResult::kAccepted;
+    const std::int64_t now_ns = get_time_ns();
+    if (!is_valid_arrival_time(arrival_time_ns, now_ns)) [[unlikely]] {
+      if (!updates.empty()) report_feed_gap();
+      return PublishResult::kInvalidArrivalTime;
+    }
+    PublishResult result = check_updates(updates, whole_config_);
+    if (!updates.empty() && !std::exchange(has_updates_, true)) [[unlikely]] {
+      // Only an update supersedes an earlier session, also in a partition that this one leaves empty.
+      router_->append_to_all(make_invalidation(0, 0, 0));
+    }
+    do {
+      const std::size_t count = std::min(updates.size(), kMaxRoutedCount);
+      for (std::size_t index = 0; index < count; ++index) {
+        if (index + kPrefetchDistance < count) router_->prefetch_route(updates[index + kPrefetchDistance]);
+        router_->route_entry(updates[index]);
+      }
+      updates = updates.subspan(count);
+      for (PartitionSet pending = router_->get_output_partitions(); pending != 0; pending &= pending - 1) {
+        const auto index = static_cast<std::uint32_t>(std::countr_zero(pending));
+        const PublishResult sent = partitions_[index]->send(router_->get_output(index), arrival_time_ns, now_ns);
+        if (result == PublishResult::kAccepted) result = sent;
+      }
+      router_->clear_outputs();
+    } while (!updates.empty());
+    if (arrival_time_ns >= next_heartbeat_ns_) send_heartbeats(arrival_time_ns, now_ns);
+    return result;
+  }
+
+  void send_heartbeats(std::int64_t arrival_time_ns, std::int64_t now_ns) noexcept {
+    next_heartbeat_ns_ = INT64_MAX;
+    for (const auto& partition : partitions_) {
+      if (arrival_time_ns >= partition->get_heartbeat_time_ns())
+        static_cast<void>(partition->send({}, arrival_time_ns, now_ns));
+      next_heartbeat_ns_ = std::min(next_heartbeat_ns_, partition->get_heartbeat_time_ns());
+    }
+  }
+
+  ThreadedLineSender lines_;
+  std::vector<std::unique_ptr<PartitionSender>> partitions_;
+  EventEndPolicy event_end_policy_;
+  std::optional<PartitionRouter> router_;       // With several partitions.
+  ClusterConfig whole_config_;                  // The limits of the updates that it routes.
+  bool has_updates_ = false;                    // In this session.
+  std::int64_t next_heartbeat_ns_ = kNoTimeNs;  // No partition needs one before this arrival time.
+};
+
+FeedSender::FeedSender(const FeedSenderOptions& options) {
+  const ClusterFile file = load_cluster_file(options.config_path);
+  implementation_ = std::make_unique<Implementation>(find_partitions(file, options.stream), options);
+}
 FeedSender::FeedSender(FeedSender&&) noexcept = default;
 FeedSender& FeedSender::operator=(FeedSender&&) noexcept = default;
 
 // A signal handler that calls exit must not wait for the thread, which may wait for the interrupted call.
 FeedSender::~FeedSender() {
-  if (implementation_ && implementation_->is_call_interrupted()) {
+  if (implementation_ && implementation_->get_lines().is_call_interrupted()) {
     [[maybe_unused]] const Implementation* const leaked = implementation_.release();
   }
 }
 
+void FeedSender::set_event_ends(EventEnds event_ends) { implementation_->set_event_ends(event_ends); }
 PublishResult FeedSender::send(std::span<const Update> updates, std::int64_t arrival_time_ns) noexcept {
   return implementation_->send(updates, arrival_time_ns);
 }
 void FeedSender::report_feed_gap() noexcept { implementation_->report_feed_gap(); }
 void FeedSender::end_session() noexcept { implementation_->end_session(); }
 FeedPosition FeedSender::get_position() const noexcept { return implementation_->get_position(); }
-std::uint64_t FeedSender::get_failed_send_count() const noexcept { return implementation_->get_failed_send_count(); }
+std::uint64_t FeedSender::get_failed_send_count() const noexcept {
+  return implementation_->get_lines().count_failed_sends();
+}
 
 }  // namespace furlong

@@ -6,6 +6,7 @@
 
 #include "config/host_list.hpp"
 #include "os/logger.hpp"
+#include "protocol/sites/host_view.hpp"
 #include "wire/key_store.hpp"
 
 namespace furlong {
@@ -13,9 +14,43 @@ namespace furlong {
 HostListReloader::HostListReloader(ClusterConfig config, HostConfig host, Counters& counters)
     : config_(std::move(config)),
       host_(std::move(host)),
+      site_config_(make_view(config_, host_, HostView::kSite)),
       counters_(counters),
-      has_fixed_publishers_(secure_getenv(kFixedPublishersVariable) != nullptr) {
+      has_fixed_publishers_(secure_getenv(kFixedPublishersVariable) != nullptr),
+      listed_hosts_(std::make_shared<ListedHosts>(ListedHosts{config_.hosts, config_.subnets})),
+      // Each thread's first update removes the hosts without a lease.
+      version_(config_.has_leases || host_.is_gateway || is_at_remote_site_ ? 1 : 0) {
   counters_[Counter::kConfiguredHosts].set(config_.hosts.size());
+}
+
+void HostListReloader::set_members(std::vector<Member> members) {
+  const std::scoped_lock lock(mutex_);
+  members_.swap(members);
+  ++version_;
+}
+
+void HostListReloader::set_demand(bool has_demand) {
+  if (!is_at_remote_site_) return;
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(has_demand_, has_demand) != has_demand) ++version_;
+}
+
+std::vector<Member> HostListReloader::get_members() const {
+  const std::scoped_lock lock(mutex_);
+  return members_;
+}
+
+std::shared_ptr<const ListedHosts> HostListReloader::get_listed_hosts() const {
+  const std::scoped_lock lock(mutex_);
+  if (!has_demand_) return listed_hosts_;
+  auto listed_hosts = std::make_shared<ListedHosts>(*listed_hosts_);
+  for (HostConfig& host : listed_hosts->hosts) host.is_pinned |= host.address == host_.address;
+  return listed_hosts;
+}
+
+void HostListReloader::copy_hosts(ClusterConfig& config) const {
+  config.host_list_version = version_;  // First, so that a concurrent change causes another update.
+  assign_hosts(config, select_hosts(*get_listed_hosts(), config.view, host_), get_members(), host_.address);
 }
 
 void HostListReloader::reload_if_requested() {
@@ -40,9 +75,14 @@ void HostListReloader::apply_config(const ClusterConfig& reloaded) {
   const auto is_plain = [](const HostConfig& host) { return !host.is_recovery; };
   for (HostConfig& host : running.hosts)
     host.is_removed |= is_plain(host_) && is_plain(host) && host.address != host_.address;
-  std::vector<HostConfig> hosts = merge_host_lists(running, reloaded);
+  require_reloadable(running, reloaded);
+  const auto own_host = std::ranges::find(reloaded.hosts, host_.address, &HostConfig::address);
+  ClusterConfig reloaded_site = make_view(reloaded, host_, HostView::kSite);
+  if (own_host != reloaded.hosts.end() &&
+      (own_host->site != host_.site || reloaded_site.is_relayed != site_config_.is_relayed))
+    throw ConfigError("the site of this host or of the publishers changed, which needs a restart");
   if (has_fixed_publishers_) require_same_publishers(config_, reloaded);
-  if (host_.is_recovery && std::ranges::count(reloaded.hosts, host_.address, &HostConfig::address) == 0) {
+  if (host_.is_recovery && own_host == reloaded.hosts.end()) {
     throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host_.name));
   }
   if ((config_.keys == nullptr) != (reloaded.keys == nullptr))
@@ -51,11 +91,18 @@ void HostListReloader::apply_config(const ClusterConfig& reloaded) {
     if (keys) keys->reload_keys();
   }
   const auto get_roles = [](const HostConfig& host) {
-    return std::tuple(host.is_removed, host.is_publisher, host.is_recovery, host.is_forwarding_allowed);
+    return std::tie(host.address, host.site, host.is_publisher, host.is_recovery, host.is_forwarding_allowed,
+                    host.is_on_demand, host.is_pinned);
   };
-  if (!std::ranges::equal(hosts, config_.hosts, {}, get_roles, get_roles)) {
+  if (!std::ranges::equal(reloaded.hosts, config_.hosts, {}, get_roles, get_roles) ||
+      reloaded.subnets != config_.subnets) {
+    config_.subnets = reloaded.subnets;
+    config_.set_hosts(reloaded.hosts);
+    site_config_.subnets = std::move(reloaded_site.subnets);
+    site_config_.set_hosts(std::move(reloaded_site.hosts));
+    auto listed_hosts = std::make_shared<const ListedHosts>(ListedHosts{config_.hosts, config_.subnets});
     const std::scoped_lock lock(mutex_);
-    config_.set_hosts(std::move(hosts));
+    listed_hosts_.swap(listed_hosts);
     ++version_;
   }
   counters_[Counter::kConfiguredHosts].set(reloaded.hosts.size());

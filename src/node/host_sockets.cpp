@@ -158,6 +158,7 @@ void maintain_host_transport(const ClusterConfig& config, UdpTransport& transpor
 }
 
 void add_server_paths(const ClusterConfig& config, const HostConfig& host, Counters& counters) noexcept {
+  if (config.is_link()) return;  // A gateway probes only its present source.
   for (const HostConfig& other : config.hosts) {
     if (other.is_recovery && other.address != host.address)
       add_path(counters, PathKind::kRecoveryServer, other.address);

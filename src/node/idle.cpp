@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <chrono>
 #include <system_error>
@@ -33,6 +34,13 @@ void check_sender_affinity(const HostConfig& host) {
   }
   get_logger()->warn("the sender thread shares the only CPU of the {} thread, so prices will be late; set sender_cpu",
                      host.is_publisher ? "publishing" : "receiving");
+}
+
+void raise_daemon_priority(const HostConfig& host) noexcept {
+  constexpr int kNiceDecrement = 10;
+  // The kernel limits the value to -20. Without CAP_SYS_NICE or RLIMIT_NICE, the call changes nothing.
+  if (host.idle_strategy == IdleStrategy::kSleep)
+    setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) - kNiceDecrement);
 }
 
 Idler::Idler(IdleStrategy strategy, std::int64_t sleep_ns) noexcept : strategy_(strategy), sleep_ns_(sleep_ns) {

@@ -16,6 +16,11 @@ void pin_thread(int cpu, const char* key, pthread_t thread = pthread_self());
 // Warns if a sending thread that the caller starts would inherit the only CPU of a spinning one.
 void check_sender_affinity(const HostConfig& host);
 
+// For a daemon that sleeps, and so shares CPUs with the host's readers. It lowers the nice value of the calling thread,
+// and of those that it starts later, by 10 if the process may. Twenty readers would otherwise take most of a saturated
+// host's CPU time, to replay a ring that then stays late (journal/writer-priority.md).
+void raise_daemon_priority(const HostConfig& host) noexcept;
+
 // What a polling loop does after an iteration without work. Construct it on the thread that uses it.
 //
 // kSleep is a timed sleep rather than a blocking receive: the kernel wakes a blocked receiver on the core that

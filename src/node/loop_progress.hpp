@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "core/no_time.hpp"
+#include "furlong/detail/book_rows.hpp"
 #include "furlong/instrument_state.hpp"
 #include "protocol/cluster_config.hpp"
 
@@ -15,7 +16,8 @@ class LoopProgress {
  public:
   explicit LoopProgress(const ClusterConfig& config) noexcept
       : max_pass_ns_(kMaxNsPerTableByte * config.max_instruments *
-                     static_cast<std::int64_t>(sizeof(InstrumentState) + config.user_kind_count * sizeof(UserValue))) {}
+                     static_cast<std::int64_t>(sizeof(InstrumentState) + config.user_kind_count * sizeof(UserValue) +
+                                               detail::get_book_row_size(config.book_depth))) {}
 
   // One store, to a cache line that the other thread touches a few times a second.
   void report_pass() noexcept { has_pass_.store(true, std::memory_order_relaxed); }

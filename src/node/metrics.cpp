@@ -109,14 +109,14 @@ void add_counter(SampleSet& samples, const CounterDescription& description, cons
   }
 }
 
-void add_latency_histogram(SampleSet& samples, const Counters& counters, const Labels& labels) {
+void add_histogram(SampleSet& samples, const std::string& name, std::string_view help, const Labels& labels,
+                   const DurationHistogram& buckets) {
   constexpr int kFirstBucketIndex = 10;  // 1.024 us
   constexpr int kLastBucketIndex = 30;   // 1.07 s
-  constexpr std::string_view kHelp =
-      "Age of each update at its delivery, or at the snapshot that replaced it; the sum is estimated";
-  auto& histogram = samples.add_sample("reader_latency_seconds", kHelp, MetricType::Histogram, labels).histogram;
+  auto& histogram =
+      samples.add_sample(name, fmt::format("{}; the sum is estimated", help), MetricType::Histogram, labels).histogram;
   for (int index = 0; index < static_cast<int>(Counters::kLatencyBucketCount); ++index) {
-    const std::uint64_t count = counters.latency_buckets[index].get();
+    const std::uint64_t count = buckets[index].get();
     const double upper_bound = std::ldexp(1.0, index) / kSecondNs;
     histogram.sample_count += count;
     histogram.sample_sum += 0.75 * upper_bound * static_cast<double>(count);
@@ -125,6 +125,24 @@ void add_latency_histogram(SampleSet& samples, const Counters& counters, const L
     }
   }
   histogram.bucket.push_back({histogram.sample_count, std::numeric_limits<double>::infinity()});
+}
+
+void add_stages(SampleSet& samples, const Counters& counters, const Labels& daemon_labels) {
+  for (std::size_t index = 0; index < kStageCount; ++index) {
+    const StageCounters& stage = counters.stages[index];
+    if (!stage.has_samples()) continue;
+    const Labels labels = add_label(daemon_labels, "stage", std::string(get_name(static_cast<DataStage>(index))));
+    add_histogram(samples, "stage_age_seconds", "Age of sampled updates at a stage", labels, stage.ages);
+    add_histogram(samples, "stage_delay_seconds", "The part of that age that the stage added", labels, stage.delays);
+    samples.add_total("stage_late_samples", "Samples with a delay of over half of max_age", labels, stage.late_count);
+  }
+  for (std::size_t index = 0; index < kDaemonThreadCount; ++index) {
+    const std::uint64_t busy_ns = counters.busy_times_ns[index].get();
+    if (busy_ns == 0) continue;
+    const Labels labels = add_label(daemon_labels, "thread", std::string(get_name(static_cast<DaemonThread>(index))));
+    samples.add_sample("thread_busy_seconds_total", "Time in passes that had work", MetricType::Counter, labels)
+        .counter.value = static_cast<double>(busy_ns) * kSecondsPerNs;
+  }
 }
 
 // Every reason has a sample from the start, or else increase() would miss the first period of each.
@@ -149,6 +167,8 @@ class StreamCollector {
 
   void add_samples(SampleSet& samples) {
     const std::vector<ProcessStatistics> processes = read_statistics(host_.directory, cluster_.stream);
+    // A partition that no reader needs is not down.
+    if (host_.is_on_demand && find_writer(processes) == nullptr) return segment_file_.reset();
     for (const ProcessStatistics& process : processes) {
       const bool is_in_receiver = process.role == Role::kRecovery && !host_.is_recovery;
       if (process.role == role_ || is_in_receiver || (process.role == Role::kReader && role_ != Role::kRecovery)) {
@@ -206,7 +226,9 @@ class StreamCollector {
       labels.push_back({"reader", escape_text(process.name)});
       labels.push_back({"process_id", std::to_string(process.process_id)});
       labels.push_back({"reader_id", escape_text(process.id)});
-      add_latency_histogram(samples, *process.counters, labels);
+      add_histogram(samples, "reader_latency_seconds",
+                    "Age of each update at its delivery, or at the snapshot that replaced it", labels,
+                    process.counters->latency_buckets);
       add_stale_totals(samples, *process.counters, labels);
       const StaleReason reason = diagnose_reader(*process.counters, has_writer, get_time_ns());
       if (reason != StaleReason::kNone) {
@@ -217,6 +239,7 @@ class StreamCollector {
     for (const CounterDescription& description : get_counter_descriptions()) {
       if (is_maintained_by(description, process.role)) add_counter(samples, description, process, cluster_, labels);
     }
+    add_stages(samples, *process.counters, labels);
     for (const PathCounters& path : get_paths(*process.counters)) {
       const Labels kind_labels = add_label(labels, "kind", std::string(get_name(get_kind(path))));
       samples.add_gauge("path_is_up", "0 while a path has no interface, is silent or is slow",

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "metrics/counters.hpp"
-#include "protocol/cluster_config.hpp"
+#include "protocol/membership/member.hpp"
 
 namespace furlong {
 
@@ -26,16 +26,17 @@ class Node {
   // HostListReloader::reload_config.
   virtual void run_checks() = 0;
   virtual bool reload_config(const std::function<ClusterConfig()>& read_config) = 0;
+  // For the receiver of a partition: whether a reader of its host needs it. Any thread may call it.
+  virtual void set_demand(bool /*has_demand*/) {}
+  // For a server within a receiver, which learns the members for both. Any thread may call it.
+  virtual void set_members(const std::vector<Member>& /*members*/) {}
 };
 
 // Without a placement, call these on the thread that will poll: they pin it to the host's writer_cpu or recovery_cpu.
-// Both copy `config` and `host`, and throw std::runtime_error.
-[[nodiscard]] std::unique_ptr<Node> make_receiver_node(const ClusterConfig& config, const HostConfig& host);
-[[nodiscard]] std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host);
-// `placement` may be null, and outlives the node.
-[[nodiscard]] std::unique_ptr<Node> place_receiver_node(const ClusterConfig& config, const HostConfig& host,
-                                                        StreamPlacement* placement);
-[[nodiscard]] std::unique_ptr<Node> place_recovery_node(const ClusterConfig& config, const HostConfig& host,
-                                                        StreamPlacement* placement);
+// Both copy `config` and `host`, and throw std::runtime_error. `placement` outlives the node.
+[[nodiscard]] std::unique_ptr<Node> make_receiver_node(const ClusterConfig& config, const HostConfig& host,
+                                                       StreamPlacement* placement = nullptr);
+[[nodiscard]] std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host,
+                                                       StreamPlacement* placement = nullptr);
 
 }  // namespace furlong

@@ -10,6 +10,7 @@
 #include <fmt/format.h>
 #include "config/config.hpp"
 #include "furlong/clock.hpp"
+#include "metrics/takeover_reason.hpp"
 #include "node/host_diagnosis.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/logger.hpp"
@@ -61,8 +62,8 @@ constexpr auto kLogRules = std::to_array<LogRule>({
     {kSenderJumps, kWarning, kErrorIntervalNs, "the sender thread was lapped, so every host needs a snapshot"},
     {kDatagramsMalformed, kWarning, kErrorIntervalNs, "dropped corrupt datagrams"},
     {kInstrumentIdsOverLimit, spdlog::level::err, kErrorIntervalNs,
-     "the stream has higher instrument ids or user-defined kinds than this host allows; raise max_instruments to the "
-     "publisher's value, and user_kind_count too"},
+     "the stream has higher instrument ids, more user-defined kinds or deeper books than this host allows; raise "
+     "max_instruments, user_kind_count and book_depth to the publisher's values"},
     {kDatagramsForeign, kWarning, kErrorIntervalNs, "dropped datagrams of another stream"},
     {kDatagramsOtherWireFormat, spdlog::level::err, kErrorIntervalNs, "dropped datagrams of another release"},
     {kDatagramsUnauthenticated, spdlog::level::err, kErrorIntervalNs,
@@ -147,6 +148,7 @@ void NodeMonitor::run_checks() {
   path_monitor_.check_paths(reloader_.get_config());
   maintain_statistics_files();
   if (segment_file_ != nullptr) check_freshness();
+  if (segment_file_ != nullptr) headroom_.measure_segment(segment_file_->get_view(), counters_, get_time_ns());
   if (segment_file_ != nullptr && check_count_ % kCompletenessIntervalCheckCount == 0) check_completeness();
   if (segment_file_ != nullptr && !is_segment_removed() && !segment_file_->is_current()) {
     if (has_thread_)  // Otherwise the owner restarts the stream.
@@ -258,6 +260,8 @@ void NodeMonitor::log_changes() {
         rule.counter == kSendErrors ? " error=" + std::generic_category().message(last_send_errno_) : "";
     if (rule.counter == kDatagramsOtherWireFormat)
       detail = "; " + describe_wire_format_mismatch(reloader_.get_config(), counters_);
+    if (rule.counter == kTakeovers)
+      detail = " reason=" + std::string(get_name(static_cast<TakeoverReason>(counters_[kTakeoverReason].get())));
     if (rule.counter == kRelayFailovers) {
       const auto address = static_cast<std::uint32_t>(counters_[kFailedRelayAddress].get());
       detail = " last_host=" + describe_host_address(reloader_.get_config(), address);

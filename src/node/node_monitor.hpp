@@ -11,6 +11,7 @@
 #include "metrics/standby_readiness.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/event_collector.hpp"
+#include "node/headroom_monitor.hpp"
 #include "node/host_list_reloader.hpp"
 #include "node/invalid_instrument_counter.hpp"
 #include "node/path_monitor.hpp"
@@ -65,6 +66,7 @@ class NodeMonitor {
   std::vector<LogState> log_states_;
   bool has_thread_;
   PathMonitor path_monitor_{counters_};
+  HeadroomMonitor headroom_;
   InvalidInstrumentCounter invalid_instruments_;
   std::optional<EventCollector> events_;  // Of a writer.
   int last_send_errno_ = 0;

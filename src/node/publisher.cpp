@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "config/config.hpp"
+#include "node/event_end_policy.hpp"
 #include "node/publisher_node.hpp"
 #include "os/logger.hpp"
 
@@ -18,7 +19,8 @@ const HostConfig& find_handler_host(const ClusterConfig& config, const std::stri
       config.path +
       R"(: a linked feed handler cannot probe its source's clock, so the [feed] table needs either max_clock_error, )"
       R"(the most by which that clock can be ahead of this host's, or age_from = "arrival", which hides upstream delays; )"
-      "see docs/publishing.md");
+      "see docs/publishing.md. When upgrading from 0.3, also see CHANGELOG.md for publish_feed_gap in a sequenced "
+      "feed");
 }
 
 }  // namespace
@@ -36,8 +38,17 @@ class Publisher::Implementation : public PublisherNode {
     }));
   }
 
+  void set_event_ends(EventEnds event_ends) { event_end_policy_.set_event_ends(event_ends); }
+
   PublishResult publish_sequenced(const FeedCall& call) noexcept {
-    return enter_sequenced(call.batch.session_start_ns) ? publish_call(call) : PublishResult::kInvalidSessionStart;
+    if (!enter_sequenced(call.batch.session_start_ns)) return PublishResult::kInvalidSessionStart;
+    if (event_end_policy_.is_flagged()) [[likely]]
+      return publish_call(call);
+    return event_end_policy_.publish_updates(call.batch.updates, call.is_one_message, [&](auto updates) {
+      FeedBatch batch = call.batch;
+      batch.updates = updates;
+      return publish_call({batch, call.is_one_message});
+    });
   }
 
   PublishResult load_snapshot(const FeedSnapshot& snapshot) noexcept {
@@ -53,10 +64,13 @@ class Publisher::Implementation : public PublisherNode {
       poll();
       return PublishResult::kInvalidSequence;
     }
-    const PublishResult result =
-        publish_call({{private_session_, next_sequence_, feed_time_ns, arrival_time_ns, updates}});
-    if (result < PublishResult::kInvalidSequence)
-      next_sequence_ += updates.size();  // After the others, nothing was published.
+    const PublishResult result = event_end_policy_.publish_updates(updates, false, [&](auto batch) {
+      const auto admission_result =
+          publish_call({{private_session_, next_sequence_, feed_time_ns, arrival_time_ns, batch}});
+      // After the other results, nothing was published.
+      if (admission_result < PublishResult::kInvalidSequence) next_sequence_ += batch.size();
+      return admission_result;
+    });
     // These follow from the cluster file, so they refuse every call.
     const bool is_misconfigured = result == PublishResult::kUnorderedFeed || result == PublishResult::kInvalidFeedTime;
     if (is_misconfigured && !std::exchange(is_refusal_logged_, true)) [[unlikely]]
@@ -65,6 +79,12 @@ class Publisher::Implementation : public PublisherNode {
   }
 
   void publish_feed_gap() noexcept {
+    if (is_sequenced_ && get_host().get_context().config.count_publishers() > 1 &&
+        !std::exchange(is_loss_logged_, true)) {
+      get_logger()->warn(
+          "publish_feed_gap states only this handler's loss, which another publisher may supply; put a loss that every "
+          "handler has into its message, as an update of the kind kFeedGap");
+    }
     static_cast<void>(admit_call([](FeedAdmission& admission, std::int64_t now_ns) {
       admission.report_loss(now_ns);
       return PublishResult::kAccepted;
@@ -80,11 +100,13 @@ class Publisher::Implementation : public PublisherNode {
     return session_start_ns >= 0;
   }
 
+  EventEndPolicy event_end_policy_;
   pid_t process_id_ = getpid();
   std::int64_t private_session_ = make_private_session(generate_random_seed());
   std::uint64_t next_sequence_ = 1;
   bool is_sequenced_ = false;
   bool is_refusal_logged_ = false;
+  bool is_loss_logged_ = false;
 };
 
 Publisher::Publisher(const PublisherOptions& options) {
@@ -109,6 +131,8 @@ Publisher& Publisher::operator=(Publisher&& other) noexcept {
 Publisher::~Publisher() {
   if (implementation_ && implementation_->is_in_forked_child()) std::ignore = implementation_.release();
 }
+
+void Publisher::set_event_ends(EventEnds event_ends) { implementation_->set_event_ends(event_ends); }
 
 PublishResult Publisher::publish_message(const FeedMessage& message) noexcept {
   const auto& [session_start_ns, sequence, feed_time_ns, arrival_time_ns, updates] = message;
@@ -165,6 +189,10 @@ FeedPosition Publisher::get_feed_position() const noexcept {
 }
 
 bool Publisher::is_segment_removed() const noexcept { return implementation_->is_segment_removed(); }
+
+std::uint32_t Publisher::get_book_depth() const noexcept {
+  return static_cast<std::uint32_t>(implementation_->get_host().get_writer().get_geometry().book_depth);
+}
 
 Counters& Publisher::get_counters() noexcept { return implementation_->get_host().get_context().counters; }
 

@@ -18,15 +18,18 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
     : progress_(config),
       host_(config, host, Role::kPublisher),
       control_pipe_(config, host),
+      racing_inputs_(RacingInputs::make_if_configured(host_)),
       core_(host_.get_context(), host_.get_writer(),
             {.get_time_ns = get_time_ns,
              .get_wall_time_ns = get_wall_time_ns,
              .is_feed_shared = options.is_feed_shared,
-             .is_replay = options.is_replay},
+             .is_replay = options.is_replay,
+             .race = racing_inputs_ ? &racing_inputs_->get_writer() : nullptr},
             get_time_ns()),
       loop_(host_.get_loop_context(), core_),
       follower_(host_.get_loop_context(), core_, options.is_feed_shared),
-      sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_),
+      sender_thread_(host_.get_context(), host_.get_reloader(), host_.get_segment_file().get_view(), follower_,
+                     racing_inputs_.get()),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
                [this, options] { run_periodic_task(options.notifies_supervisor); }) {
@@ -49,7 +52,13 @@ PublisherNode::~PublisherNode() {
 }
 
 void PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  const bool may_race = racing_inputs_ && is_active();
+  if (may_race && core_.race_batch(batch, now_ns)) {
+    if (publication_.is_sample_due(now_ns)) sample_call(batch, now_ns);
+    return;
+  }
   const PublishResult result = admit_feed_call({batch}, now_ns, false);
+  if (may_race) core_.start_race();
   if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
     last_rejection_.store(result, std::memory_order_relaxed);
   }

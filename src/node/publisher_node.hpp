@@ -10,6 +10,7 @@
 #include "node/writer_host.hpp"
 #include "os/service_notification.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
+#include "protocol/stage_samples.hpp"
 
 namespace furlong {
 
@@ -61,6 +62,8 @@ class PublisherNode {
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return follower_.get_reset_count(); }
   [[nodiscard]] StreamPosition read_position() noexcept;
   [[nodiscard]] bool needs_snapshot() noexcept;
+  // Null unless the host races.
+  [[nodiscard]] RacingInputs* get_racing_inputs() const noexcept { return racing_inputs_.get(); }
   [[nodiscard]] const WriterHost& get_host() const noexcept { return host_; }
   [[nodiscard]] bool is_segment_removed() const noexcept { return monitor_.is_segment_removed(); }
 
@@ -87,14 +90,20 @@ class PublisherNode {
     const PublishResult result = call.admit_to(core_.get_admission(), now_ns);
     if (lock) {
       follower_.get_queue().follow_call(call, result, core_.get_admission());
-    } else if (should_poll) {
-      finish_call(now_ns);
+    } else {
+      if (publication_.is_sample_due(now_ns) && result == PublishResult::kAccepted) [[unlikely]]
+        sample_call(call.batch, now_ns);
+      if (should_poll) finish_call(now_ns);
     }
     return result;
   }
   void finish_call(std::int64_t now_ns) noexcept {
     loop_.on_feed_message(now_ns);
     start_follower();
+  }
+  [[gnu::noinline]] void sample_call(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+    if (!core_.is_active() || batch.updates.empty()) return;
+    sample_publication(host_.get_context(), core_.get_admission().get_times().origin_ns, batch.arrival_time_ns, now_ns);
   }
   void serve_requests() noexcept;
   void run_periodic_task(bool notifies_supervisor) noexcept;
@@ -121,7 +130,10 @@ class PublisherNode {
 
   LoopProgress progress_;
   WriterHost host_;
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-const-or-ref-data-members)
+  const StageCounters& publication_ = host_.get_context().counters[DataStage::kPublication];
   ControlPipe control_pipe_;
+  std::unique_ptr<RacingInputs> racing_inputs_;
   PublisherCore core_;
   PublisherLoop loop_;
   StreamFollower follower_;

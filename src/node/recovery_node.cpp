@@ -1,7 +1,3 @@
-#include <malloc.h>
-
-#include <future>
-
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
 #include "node/host_transport.hpp"
@@ -10,7 +6,9 @@
 #include "node/node_context.hpp"
 #include "node/node_monitor.hpp"
 #include "os/logger.hpp"
+#include "protocol/membership/membership.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
+#include "protocol/sites/host_view.hpp"
 
 namespace furlong {
 namespace {
@@ -22,11 +20,14 @@ StatisticsFile create_statistics_file(const ClusterConfig& config, const HostCon
 }
 
 // A segment that no writer has open may be left from another configuration or release, and the next writer replaces it.
-// Only a running writer's segment that the server cannot use is an error.
+// Only a running writer's segment that the server cannot use is an error. One of another partition rule is of another
+// stream, although it has the same name.
 class ServedSegmentProvider final : public SegmentProvider {
  public:
   ServedSegmentProvider(const ClusterConfig& config, const HostConfig& host)
-      : directory_(host.directory), stream_(config.stream), provider_(directory_, stream_) {
+      : directory_(host.directory),
+        stream_(config.stream),
+        provider_(directory_, stream_, config.partition_rule.get_hash()) {
     try {
       if (const auto file = SegmentFile::open_for_reader(directory_, stream_)) {
         validate_segment(file->get_view(), config);
@@ -50,29 +51,19 @@ class ServedSegmentProvider final : public SegmentProvider {
   bool is_waiting_ = false;
 };
 
-// A server for one host list. It has no state that hosts do not request again, so a reload replaces it whole.
-struct ServerInstance {
-  ServerInstance(ClusterConfig cluster, const HostConfig& host, Transport& transport, Counters& counters)
-      : config(std::move(cluster)),
-        provider(config, host),
-        server(make_host_context(config, host, transport, counters), provider),
-        loop({config, transport, clock, counters}, server) {}
-
-  ClusterConfig config;
-  HostClock clock;
-  ServedSegmentProvider provider;
-  RecoveryServer server;
-  RecoveryLoop loop;
-};
-
 class RecoveryNode final : public Node {
  public:
   RecoveryNode(const ClusterConfig& config, const HostConfig& host, StreamPlacement* placement)
-      : config_(config),
+      : config_(make_view(config, host, HostView::kSite)),
         statistics_file_(create_statistics_file(config, host)),
-        transport_(config, host, Port::kRecovery, statistics_file_.get_counters(), placement),
+        transport_(config_, host, Port::kRecovery, statistics_file_.get_counters(), placement),
         reloader_(config, host, statistics_file_.get_counters()),
-        server_(make_server(config)),
+        context_(make_host_context(config_, host, transport_.get_transport(), statistics_file_.get_counters())),
+        provider_(config, host),
+        server_(context_, provider_),
+        registry_(context_, [this](std::vector<Member> members) { reloader_.set_members(std::move(members)); }),
+        loop_({config_, transport_.get_transport(), clock_, context_.counters, host.is_recovery ? &registry_ : nullptr},
+              server_),
         monitor_(
             statistics_file_, reloader_, {&transport_.get_control_socket()}, nullptr,
             [this] { maintain_host_transport(reloader_.get_config(), transport_.get_sockets()); },
@@ -86,54 +77,38 @@ class RecoveryNode final : public Node {
   }
 
   bool poll() override {
-    replace_server_after_reload();
-    return server_->loop.poll();
+    reloader_.update_hosts(config_);
+    return loop_.poll();
   }
 
-  void wait() noexcept override { server_->loop.wait_for_work(); }
+  void wait() noexcept override { loop_.wait_for_work(); }
 
   Counters& get_counters() noexcept override { return statistics_file_.get_counters(); }
   void run_checks() override { monitor_.run_checks(); }
   bool reload_config(const std::function<ClusterConfig()>& read_config) override {
     return reloader_.reload_config(read_config);
   }
+  void set_members(const std::vector<Member>& members) override { reloader_.set_members(members); }
 
  private:
-  std::unique_ptr<ServerInstance> make_server(const ClusterConfig& config) {
-    return std::make_unique<ServerInstance>(config, reloader_.get_host(), transport_.get_transport(),
-                                            statistics_file_.get_counters());
-  }
-
-  // The old server answers requests while another thread allocates the new one's tables.
-  void replace_server_after_reload() {
-    if (next_server_.valid()) {
-      if (next_server_.wait_for(std::chrono::seconds(0)) == std::future_status::ready) server_ = next_server_.get();
-    } else if (reloader_.update_hosts(config_)) {
-      next_server_ = std::async(std::launch::async, [this] { return make_server(config_); });
-    }
-  }
-
   ClusterConfig config_;
   StatisticsFile statistics_file_;
   HostTransport transport_;
   HostListReloader reloader_;
-  std::unique_ptr<ServerInstance> server_;
-  std::future<std::unique_ptr<ServerInstance>> next_server_;
+  HostContext context_;
+  HostClock clock_;
+  ServedSegmentProvider provider_;
+  RecoveryServer server_;
+  MemberRegistry registry_;
+  RecoveryLoop loop_;
   NodeMonitor monitor_;
   std::optional<ScheduledLoop> scheduled_loop_;
 };
 
 }  // namespace
 
-std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host) {
-  return place_recovery_node(config, host, nullptr);
-}
-
-std::unique_ptr<Node> place_recovery_node(const ClusterConfig& config, const HostConfig& host,
-                                          StreamPlacement* placement) {
-  // glibc would raise the threshold when a reload frees the first tables, and then keep later ones resident.
-  constexpr int kMmapThresholdBytes = 128 << 10;
-  mallopt(M_MMAP_THRESHOLD, kMmapThresholdBytes);  // NOLINT(concurrency-mt-unsafe): it locks the arena.
+std::unique_ptr<Node> make_recovery_node(const ClusterConfig& config, const HostConfig& host,
+                                         StreamPlacement* placement) {
   return std::make_unique<RecoveryNode>(config, host, placement);
 }
 

@@ -43,7 +43,10 @@ void RelayThread::run_forwarder(const std::stop_token& stop_token) noexcept {
 
 bool RelayThread::poll() noexcept {
   reloader_.update_hosts(config_);
-  return poll_forwarder({config_, transport_.get_transport(), clock_, context_.counters}, forwarder_);
+  const std::int64_t start_ns = get_time_ns();
+  const bool has_work = poll_forwarder({config_, transport_.get_transport(), clock_, context_.counters}, forwarder_);
+  if (has_work) context_.counters.add_busy_time(DaemonThread::kRelay, get_time_ns() - start_ns);
+  return has_work;
 }
 
 }  // namespace furlong

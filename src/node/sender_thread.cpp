@@ -4,10 +4,12 @@
 
 #include <chrono>
 
+#include "metrics/busy_timer.hpp"
 #include "node/host_sockets.hpp"
 #include "node/idle.hpp"
 #include "node/node_context.hpp"
 #include "os/blocked_signals.hpp"
+#include "os/thread_exit_signal.hpp"
 
 namespace furlong {
 namespace {
@@ -43,21 +45,26 @@ SenderThread::Path::Path(const HostContext& publisher_context, DatagramSink& tra
       sender(context, view, path_index, config.mirror_group != 0 ? race : nullptr) {}
 
 SenderThread::SenderThread(const HostContext& publisher_context, const HostListReloader& reloader,
-                           const SegmentView& view, StreamFollower& follower)
+                           const SegmentView& view, StreamFollower& follower, RacingInputs* racing_inputs)
     : reloader_(reloader),
       follower_(follower),
+      racing_inputs_(racing_inputs),
       transport_(open_host_transport(publisher_context.config, publisher_context.get_host(), Port::kSender,
                                      publisher_context.counters)),
       live_(publisher_context, *transport_, view, 0, &race_),
       mirror_(live_.config.mirror_group != 0 ? std::make_unique<Path>(publisher_context, *transport_, view, 1, &race_)
                                              : nullptr),
-      inline_mirror_(publisher_context.get_host().mirror_cpu < 0 ? mirror_.get() : nullptr),
+      inline_mirror_(publisher_context.get_host().has_mirror_thread ? nullptr : mirror_.get()),
       loop_({live_.config, *transport_, clock_, publisher_context.counters}, live_.sender,
             inline_mirror_ != nullptr ? &inline_mirror_->sender : nullptr) {
   const HostConfig& host = publisher_context.get_host();
   if (live_.config.hosts.size() > 1) check_sender_affinity(host);
+  follower_.set_batch_sender([this] { loop_.poll(); });
   const BlockedSignals blocked_signals;
-  thread_ = std::jthread([this](const std::stop_token& stop_token) { run_sender(stop_token); });
+  thread_ = std::jthread([this, &exit_word = view.get_publisher_exit_word()](const std::stop_token& stop_token) {
+    const ThreadExitSignal exit_signal(exit_word);
+    run_sender(stop_token);
+  });
   pin_thread(host.sender_cpu, "sender_cpu", thread_.native_handle());
   if (mirror_.get() == inline_mirror_) return;
   mirror_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_mirror(stop_token); });
@@ -74,6 +81,7 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
       std::this_thread::sleep_for(kSoleHostSleep);
       continue;
     }
+    if (racing_inputs_ != nullptr && live_.sender.is_active()) racing_inputs_->poll_feed(get_time_ns());
     const bool has_sent = loop_.poll();
     if (follower_.is_running()) {
       // The Sender only has to stay near the head of the ring.
@@ -92,9 +100,20 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
 void SenderThread::run_mirror(const std::stop_token& stop_token) noexcept {
   pthread_setname_np(pthread_self(), "furlong-mirror");
   const Idler idler(mirror_->context.get_host().idle_strategy, mirror_->config.idle_sleep_ns);
+  BusyTimer busy_timer(DaemonThread::kMirror);
   while (!stop_token.stop_requested()) {
     reloader_.update_hosts(mirror_->config);
-    wait_for_work(mirror_->sender, mirror_->sender.poll(get_time_ns()), idler);
+    Sender& sender = mirror_->sender;
+    const std::int64_t start_ns = get_time_ns();
+    bool has_received = false;
+    if (racing_inputs_ != nullptr) {
+      // A sole host's Senders are never active.
+      const bool is_active = sender.is_active() || mirror_->config.hosts.size() == 1;
+      has_received = is_active ? racing_inputs_->poll_feed(start_ns) : racing_inputs_->poll_mirror_group();
+    }
+    const bool has_sent = sender.poll(has_received ? get_time_ns() : start_ns);
+    busy_timer.record_pass(mirror_->context.counters, start_ns, has_received || (has_sent && sender.is_active()));
+    if (racing_inputs_ == nullptr) wait_for_work(sender, has_sent, idler);
   }
   send_remainder(mirror_->sender);
 }

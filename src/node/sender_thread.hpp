@@ -4,19 +4,20 @@
 #include <thread>
 
 #include "node/host_list_reloader.hpp"
+#include "node/racing_inputs.hpp"
 #include "node/stream_follower.hpp"
 #include "protocol/delivery/sender_loop.hpp"
 #include "transport/udp/udp_transport.hpp"
 
 namespace furlong {
 
-// Runs a publisher's Senders, or its StreamFollower. With a mirror_cpu, the mirror group has a second thread. The
-// destructor first sends what is committed, for at most a second.
+// Runs a publisher's Senders, or its StreamFollower. With has_mirror_thread, the mirror group has a second one, and
+// the two also read the RacingInputs. The destructor first sends what is committed, for at most a second.
 class SenderThread {
  public:
-  // `publisher_context` is the publishing thread's. Throws std::runtime_error.
+  // `publisher_context` is the publishing thread's. racing_inputs may be null. Throws std::runtime_error.
   SenderThread(const HostContext& publisher_context, const HostListReloader& reloader, const SegmentView& view,
-               StreamFollower& follower);
+               StreamFollower& follower, RacingInputs* racing_inputs);
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
@@ -37,6 +38,7 @@ class SenderThread {
 
   const HostListReloader& reloader_;
   StreamFollower& follower_;
+  RacingInputs* racing_inputs_;
   std::unique_ptr<UdpTransport> transport_;
   HostClock clock_;
   PathRace race_;

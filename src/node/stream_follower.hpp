@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <mutex>
 
 #include "node/feed_queue.hpp"
@@ -15,7 +16,7 @@ namespace furlong {
 //
 // From start until it has taken over, this thread owns the transport and the PublisherCore, and the feed's thread
 // passes it a FeedQueue. For a call that the queue does not take, the feed's thread borrows the core under a lock that
-// no system call holds. At all other times the feed's thread owns both, and needs no lock.
+// no system call holds, except in a takeover. At all other times the feed's thread owns both, and needs no lock.
 class StreamFollower {
  public:
   StreamFollower(const LoopContext& context, PublisherCore& core, bool is_feed_shared)
@@ -50,6 +51,9 @@ class StreamFollower {
     return is_running() ? reset_count_.load(std::memory_order_relaxed) : core_.get_admission().get_reset_count();
   }
 
+  // A takeover writes its backlog on the sender thread, and calls send_batch between the slices, so that the other
+  // hosts can start on it. Call this before start.
+  void set_batch_sender(std::function<void()> send_batch) noexcept { send_batch_ = std::move(send_batch); }
   // For the sender thread, while is_running. Never blocks. Returns whether it did any work.
   bool run_pass() noexcept {
     const bool has_work = loop_.poll();
@@ -67,6 +71,10 @@ class StreamFollower {
   // An idle pass that took the lock would move the core's cache lines away from the feed's thread.
   static constexpr std::int64_t kIdleLockIntervalNs = 10 * kMicrosecondNs;
 
+  void call_with_lock(const auto& function) noexcept {
+    const std::scoped_lock lock(lock_);
+    function();
+  }
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
     const std::scoped_lock lock(lock_);
     core_.on_datagrams(batch, source, now_ns);
@@ -86,7 +94,9 @@ class StreamFollower {
   void poll(std::int64_t /*now_ns*/) noexcept {
     const std::scoped_lock lock(lock_);
     queue_.admit_calls(core_.get_admission());
+    core_.set_backlog_observer(send_batch_ ? &send_batch_ : nullptr);
     core_.poll(get_time_ns());
+    core_.set_backlog_observer(nullptr);  // The feed's thread can start an epoch too.
     publish_status();
   }
   void publish_status() noexcept {
@@ -104,6 +114,7 @@ class StreamFollower {
   alignas(128) ReceiverLoop<StreamFollower> loop_;  // The feed's thread does not read from here on.
   std::int64_t next_idle_lock_ns_ = kNoTimeNs;
   bool has_taken_over_ = false;
+  std::function<void()> send_batch_;
 };
 
 }  // namespace furlong

@@ -3,10 +3,15 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <future>
 #include <tuple>
 
 #include "config/config_authentication.hpp"
+#include "config/config_sites.hpp"
+#include "config/host_list.hpp"
+#include "core/stream_name.hpp"
 #include "node/relay_thread.hpp"
+#include "os/blocked_signals.hpp"
 #include "os/logger.hpp"
 #include "os/page_population.hpp"
 #include "segment/segment_file.hpp"
@@ -16,10 +21,12 @@ namespace {
 
 constexpr std::int64_t kRestartIntervalNs = kSecondNs;
 constexpr std::int64_t kLogIntervalNs = 10 * kSecondNs;
+// A host keeps a partition for this long after its last reader, so that a program's restart costs no snapshot.
+constexpr std::int64_t kDemandTimeoutNs = 5 * kSecondNs;
 
 // What the shared sockets depend on.
 auto get_socket_settings(const ClusterConfig& config, const HostConfig& host) {
-  return std::tuple(config.transport, config.base_port, config.mtu, host.address);
+  return std::tuple(get_site_transport(config, host.site), config.base_port, config.mtu, host.address);
 }
 
 }  // namespace
@@ -27,6 +34,7 @@ auto get_socket_settings(const ClusterConfig& config, const HostConfig& host) {
 StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Role role)
     : shared_config_(file.shared.cluster), host_(find_host(shared_config_, host_name)), role_(role) {
   is_page_population_disabled = true;
+  shared_config_.transport = get_site_transport(shared_config_, host_.site);
   const HostThreads& threads = file.threads.at(&find_host(shared_config_, host_name) - shared_config_.hosts.data());
   if (role == Role::kRecovery) {
     start_threads(recovery_group_, Port::kRecovery, threads.recovery_cpus, {"furlong-server", "recovery_cpu"});
@@ -43,9 +51,11 @@ StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Ro
   }
   for (const Config* config : list_host_streams(file, host_name, role)) {
     check_keys(config->cluster, false);
-    restart_stream(add_stream(*config));
+    add_stream(*config);
   }
-  if (!streams_.empty() && std::ranges::all_of(streams_, [](const Stream& stream) { return !stream.node; })) {
+  start_and_stop_streams();
+  if (!streams_.empty() &&
+      std::ranges::all_of(streams_, [](const Stream& stream) { return !stream.start_error.empty(); })) {
     throw std::runtime_error(
         fmt::format(R"(stream "{}": {})", streams_.front().config.cluster.stream, streams_.front().start_error));
   }
@@ -68,6 +78,12 @@ StreamPool::Stream& StreamPool::add_stream(const Config& config) {
   };
   Stream& stream = streams_.emplace_back();
   stream.config = config;
+  // An earlier run may have left segments, also of more partitions.
+  const ClusterConfig& cluster = config.cluster;
+  if (find_host(cluster, host_.name).is_on_demand) removed_streams_.insert(cluster.stream);
+  const std::uint32_t first_index = cluster.is_partition() ? cluster.partition_rule.get_count() : 0;
+  for (std::uint32_t index = first_index; index < kMaxPartitionCount && cluster.partition_index == 0; ++index)
+    removed_streams_.insert(get_partition_name(get_whole_stream_name(cluster.stream), index));
   stream.placement.writer_thread = select_thread(writer_group_);
   stream.placement.recovery_thread = select_thread(recovery_group_);
   stream.placement.relay_thread = select_thread(relay_group_);
@@ -75,7 +91,7 @@ StreamPool::Stream& StreamPool::add_stream(const Config& config) {
   return stream;
 }
 
-void StreamPool::start_stream(Stream& stream) {
+void StreamPool::start_stream(Stream& stream) const try {
   const ScopedLogger scoped_logger(stream.placement.logger);
   const ClusterConfig& config = stream.config.cluster;
   const HostConfig& host = find_host(config, host_.name);
@@ -83,28 +99,65 @@ void StreamPool::start_stream(Stream& stream) {
     throw ConfigError("this host's address, network.transport, base_port or mtu changed, which needs a restart");
   }
   stream.placement.has_failed = false;
-  stream.node = (role_ == Role::kRecovery ? place_recovery_node : place_receiver_node)(config, host, &stream.placement);
+  stream.node = (role_ == Role::kRecovery ? make_recovery_node : make_receiver_node)(config, host, &stream.placement);
   get_logger()->info("started the stream: number={} directory={}", stream.config.number, host.directory);
+  stream.start_error.clear();
+} catch (const std::runtime_error& error) {
+  report_start_error(stream, error);
 }
 
-void StreamPool::restart_stream(Stream& stream) {
-  stream.node.reset();
-  if (get_time_ns() < stream.next_start_ns) return;
-  stream.next_start_ns = get_time_ns() + kRestartIntervalNs;
-  try {
-    start_stream(stream);
-    stream.start_error.clear();
-  } catch (const std::runtime_error& error) {
-    if (std::exchange(stream.start_error, error.what()) != error.what())
-      stream.placement.logger->error("cannot start the stream: {}; retrying", error.what());
+bool StreamPool::is_needed(Stream& stream) {
+  const ClusterConfig& config = stream.config.cluster;
+  if (role_ != Role::kReceiver || !config.is_partition()) return true;
+  const HostConfig& host = find_host(config, host_.name);
+  if (demand_.has_demand(config, host)) stream.demand_end_ns = get_time_ns() + kDemandTimeoutNs;
+  const bool has_demand = get_time_ns() < stream.demand_end_ns;
+  if (stream.node && host.is_recovery) stream.node->set_demand(has_demand);
+  return !host.is_on_demand || has_demand;
+}
+
+void StreamPool::report_start_error(Stream& stream, const std::runtime_error& error) {
+  if (std::exchange(stream.start_error, error.what()) != error.what())
+    stream.placement.logger->error("cannot start the stream: {}; retrying", error.what());
+}
+
+bool StreamPool::review_stream(Stream& stream) try {
+  const ScopedLogger scoped_logger(stream.placement.logger);
+  if (is_needed(stream)) {
+    if (stream.placement.has_failed) stream.node.reset();
+    return !stream.node && get_time_ns() >= stream.next_start_ns;
   }
+  if (stream.node) {
+    stream.node.reset();
+    removed_streams_.insert(stream.config.cluster.stream);
+    leave_end_ns_ = get_time_ns() + kLogIntervalNs;
+    get_logger()->info("left the partition, which no reader of this host needs");
+  }
+  return false;
+} catch (const std::runtime_error& error) {
+  report_start_error(stream, error);
+  return false;
+}
+
+// Most of a start is the allocation of memory, so starts run in parallel (journal/partitions.md).
+void StreamPool::start_and_stop_streams() {
+  std::vector<std::future<void>> starts;
+  for (Stream& stream : streams_) {
+    if (!review_stream(stream)) continue;
+    stream.next_start_ns = get_time_ns() + kRestartIntervalNs;
+    removed_streams_.erase(stream.config.cluster.stream);
+    const BlockedSignals blocked_signals;
+    starts.push_back(std::async([this, &stream] { start_stream(stream); }));
+  }
+  demand_.expire_demands();
+  for (std::future<void>& start : starts) start.get();
 }
 
 void StreamPool::maintain_streams() {
   if (reload_listener_.consume_request()) reload_streams();
+  start_and_stop_streams();
   for (Stream& stream : streams_) {
     const ScopedLogger scoped_logger(stream.placement.logger);
-    if (!stream.node || stream.placement.has_failed) restart_stream(stream);
     if (stream.node) stream.node->run_checks();
   }
   for (ThreadGroup* const group : {&writer_group_, &recovery_group_, &relay_group_}) {
@@ -124,8 +177,10 @@ void StreamPool::reload_streams() {
     file = load_cluster_file(shared_config_.path);
     if (!file.has_stream_tables()) throw ConfigError("the file has no [[streams]] any more, which needs a restart");
     static_cast<void>(find_host(file.shared.cluster, host_.name));
+    for (const Stream& stream : streams_) require_same_partitions(stream.config.cluster, file);
   } catch (const ConfigError& error) {
-    if (streams_.empty()) get_logger()->error("the reload was refused: {}", error.what());
+    if (std::ranges::none_of(streams_, [](const Stream& stream) { return stream.node != nullptr; }))
+      get_logger()->error("the reload was refused: {}", error.what());
     for (Stream& stream : streams_) reload_hosts(stream, [&]() -> ClusterConfig { throw error; });
     return;
   }
@@ -140,16 +195,18 @@ void StreamPool::reload_streams() {
       if (reload_hosts(stream, [&] { return (*config)->cluster; }) && has_role) {
         // A running stream keeps its other settings, also when it restarts. One that cannot start may need new ones.
         if (!stream.node) stream.config = **config;
+        stream.config.cluster.subnets = (*config)->cluster.subnets;
         stream.config.cluster.set_hosts((*config)->cluster.hosts);
       }
       if (has_role || stream.node) return false;
     }
     stream.node.reset();
-    removed_streams_.insert(name);
+    removed_streams_.insert({name, std::string(get_whole_stream_name(name))});
     stream.placement.logger->info("stopped the stream, which this host does not take any more");
     return true;
   });
-  for (const Config* config : taken_configs) removed_streams_.erase(config->cluster.stream);
+  for (const Config* config : taken_configs)
+    removed_streams_.erase(std::string(get_whole_stream_name(config->cluster.stream)));
   for (const Config* config : configs) add_stream(*config);
 }
 
@@ -157,7 +214,8 @@ void StreamPool::remove_stream_files() {
   std::erase_if(removed_streams_, [this](const std::string& stream) {
     try {
       remove_unused_stream_files(host_.directory, stream);
-      return !std::filesystem::exists(get_stream_path(host_.directory, stream, ".segment"));
+      return remove_unused_partition_file(host_.directory, stream) &&
+             !std::filesystem::exists(get_stream_path(host_.directory, stream, ".segment"));
     } catch (const std::runtime_error& error) {
       get_logger()->warn("cannot remove the files of stream={}: {}", stream, error.what());
       return true;
@@ -175,6 +233,7 @@ std::uint64_t StreamPool::count_unrouted_datagrams() const noexcept {
 
 void StreamPool::log_unrouted_datagrams() {
   const std::uint64_t count = count_unrouted_datagrams();
+  if (get_time_ns() < leave_end_ns_) logged_unrouted_count_ = count;
   if (count == logged_unrouted_count_ || get_time_ns() < next_log_ns_) return;
   get_logger()->warn("dropped datagrams of a stream that this daemon does not serve: datagram_count={}", count);
   logged_unrouted_count_ = count;

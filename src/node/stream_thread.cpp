@@ -39,6 +39,7 @@ void StreamThread::remove_task(StreamTask& task, const ChannelSockets& groups) n
 }
 
 void StreamThread::run_between_rounds(std::packaged_task<void()> command) {
+  const std::scoped_lock lock(command_mutex_);
   std::future<void> result = command.get_future();
   command_ = std::move(command);
   has_command_ = true;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -10,7 +11,7 @@
 
 namespace furlong {
 
-// A thread that runs one role's loops of several streams. One other thread adds and removes them.
+// A thread that runs one role's loops of several streams. Other threads add and remove them.
 class StreamThread {
  public:
   struct Options {
@@ -46,6 +47,7 @@ class StreamThread {
   HostClock clock_;
   EpollPoller poller_;
   StreamScheduler scheduler_;
+  std::mutex command_mutex_;            // Among the callers. The thread never takes it.
   std::packaged_task<void()> command_;  // It belongs to the thread while has_command_.
   std::atomic<bool> has_command_{false};
   std::atomic<bool> has_finished_round_{false};

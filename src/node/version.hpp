@@ -5,7 +5,7 @@
 
 namespace furlong {
 
-// Such as "0.3.0".
+// Such as "0.4.0".
 [[nodiscard]] std::string_view get_version() noexcept;
 
 // Such as "wire_format=3 segment_format=3".

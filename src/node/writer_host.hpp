@@ -1,6 +1,7 @@
 #pragma once
 
 #include <exception>
+#include <thread>
 
 #include "metrics/statistics_file.hpp"
 #include "node/host_list_reloader.hpp"
@@ -8,6 +9,7 @@
 #include "node/node_context.hpp"
 #include "node/reader_waker.hpp"
 #include "protocol/loop_context.hpp"
+#include "protocol/membership/membership.hpp"
 #include "segment/segment_file.hpp"
 #include "segment/segment_writer.hpp"
 
@@ -30,17 +32,20 @@ class WriterHost {
   [[nodiscard]] const SegmentWriter& get_writer() const noexcept { return writer_; }
   [[nodiscard]] const UdpSocket& get_writer_socket() const noexcept { return transport_.get_control_socket(); }
   [[nodiscard]] const HostTransport& get_transport() const noexcept { return transport_; }
-  [[nodiscard]] LoopContext get_loop_context() const noexcept {
-    return {config_, transport_.get_transport(), clock_, context_.counters};
+  [[nodiscard]] LoopContext get_loop_context() noexcept {
+    return {config_, transport_.get_transport(), clock_, context_.counters, &member_client_};
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
   // False if the segment is new, or its last writer did not stop cleanly.
   [[nodiscard]] bool has_last_writer_stopped() const noexcept { return (last_state_.flags & kStoppedFlag) != 0; }
   [[nodiscard]] bool has_new_hosts() const noexcept { return reloader_.get_version() != config_.host_list_version; }
-  void update_hosts() {
-    if (reloader_.update_hosts(config_)) [[unlikely]]
-      add_server_paths(config_, context_.get_host(), context_.counters);
+  // Returns whether they changed.
+  bool update_hosts() {
+    if (!reloader_.update_hosts(config_)) [[likely]]
+      return false;
+    add_server_paths(config_, context_.get_host(), context_.counters);
+    return true;
   }
   // On the monitor's thread.
   void follow_interfaces() noexcept { maintain_host_transport(reloader_.get_config(), transport_.get_sockets()); }
@@ -52,10 +57,12 @@ class WriterHost {
   HostTransport transport_;
   StreamState last_state_ = segment_file_.get_view().read_last_state();  // Before writer_ changes its flags.
   SegmentWriter writer_;
+  std::jthread table_population_;
   ReaderWaker waker_{writer_};
   HostContext context_;
   HostClock clock_;
-  HostListReloader reloader_{config_, context_.get_host(), context_.counters};
+  HostListReloader reloader_;
+  MemberClient member_client_;
 };
 
 }  // namespace furlong

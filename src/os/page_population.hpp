@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <system_error>
 #include <thread>
 #include <type_traits>
@@ -55,6 +56,17 @@ touch_pages(volatile unsigned char* bytes, std::size_t size) noexcept {
   }
 }
 
+// Other threads allocate the pages of `bytes`. The result must be destroyed before that memory is freed.
+[[nodiscard]] inline std::jthread start_page_population(std::span<std::byte> bytes) {
+  const BlockedSignals blocked_signals;
+  return std::jthread([bytes] {
+    visit_huge_pages(bytes.size() + kHugePageSize - 1, [&](std::size_t offset) {
+      touch_pages(reinterpret_cast<unsigned char*>(&bytes[offset]), std::min(kHugePageSize, bytes.size() - offset));
+      return true;
+    });
+  });
+}
+
 // A process with many streams sets this, since most of them never use their arrays: each UninitializedArray then gets
 // small pages as it is written.
 inline std::atomic<bool> is_page_population_disabled{false};
@@ -72,13 +84,7 @@ class UninitializedArray {
     if (size_bytes < kHugePageSize) return;
     if (is_page_population_disabled) madvise(values_.get(), size_bytes, MADV_NOHUGEPAGE);
     if (is_page_population_disabled || !should_populate) return;
-    const BlockedSignals blocked_signals;
-    thread_ = std::jthread([bytes = reinterpret_cast<unsigned char*>(values_.get()), size_bytes] {
-      visit_huge_pages(size_bytes + kHugePageSize - 1, [&](std::size_t offset) {
-        touch_pages(bytes + offset, std::min(kHugePageSize, size_bytes - offset));
-        return true;
-      });
-    });
+    thread_ = start_page_population({reinterpret_cast<std::byte*>(values_.get()), size_bytes});
   }
 
   [[nodiscard]] std::size_t get_size() const noexcept { return values_.get_deleter().size; }

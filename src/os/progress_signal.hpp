@@ -18,7 +18,10 @@ class ProgressSignal {
  public:
   // One producer at a time.
   void report_position(std::uint64_t position) noexcept {
-    if (std::exchange(position_, position) == position) return;
+    if (std::exchange(position_, position) != position) report_progress();
+  }
+  // For any thread.
+  void report_progress() noexcept {
     std::uint32_t state = state_.load(std::memory_order_relaxed);
     while (state < kPending && !state_.compare_exchange_weak(state, kPending)) {
     }

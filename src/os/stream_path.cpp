@@ -13,7 +13,7 @@ std::string resolve_segment_directory(const std::string& directory) {
 }
 
 std::string get_stream_path(const std::string& directory, const std::string& stream, const std::string& suffix) {
-  validate_stream_name(stream);
+  validate_segment_name(stream);
   return directory + "/furlong-" + stream + suffix;
 }
 

@@ -12,7 +12,7 @@ constexpr std::uint32_t kMaxRelativeId = (1U << 24U) - 2;  // Of a StateCodec.
 BatchEncoder::BatchEncoder(const ClusterConfig& config)
     : datagram_size_(config.get_max_datagram_size()),
       buffer_(get_max_datagram_count(datagram_size_) * datagram_size_),
-      envelope_writer_({config.stream, config.keys}) {}
+      envelope_writer_({config.get_wire_name(), config.keys}) {}
 
 std::size_t BatchEncoder::get_max_update_count() const noexcept {
   const std::size_t rows_size = datagram_size_ - sizeof(DataHeader) - sizeof(RowLayout);
@@ -65,7 +65,7 @@ void BatchEncoder::end_datagram(bool should_pad) noexcept {
 }
 
 void BatchEncoder::append_bytes(std::span<const std::byte> bytes) noexcept {
-  std::memcpy(buffer_.data() + size_, bytes.data(), bytes.size());
+  std::ranges::copy(bytes, buffer_.data() + size_);
   size_ += bytes.size();
 }
 
@@ -90,7 +90,7 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, const 
       const std::uint32_t relative_id = instrument_id - chunk.first_instrument_id;
       const std::size_t entry_size = codec.encode_state(relative_id, entries[row], entry_bytes);
       const std::size_t free_size = chunk_offset + datagram_size_ - size_;
-      if (relative_id > kMaxRelativeId || free_size < entry_size + std::popcount(user_kinds) * sizeof(UserValue)) {
+      if (relative_id > kMaxRelativeId || free_size < entry_size + get_values_size(entries[row])) {
         std::fill_n(buffer_.data() + std::exchange(size_, size_ + free_size), free_size, std::byte{});
         break;
       }
@@ -99,6 +99,7 @@ DatagramBatch BatchEncoder::encode_chunks(const StreamPosition& position, const 
         const UserValue value = user_values.get_value(row, kind_index);
         append_bytes(std::as_bytes(std::span(&value, 1)));
       });
+      append_bytes(std::as_bytes(user_values.get_books().get_row(row, entries[row].book_depth)));
     }
     chunk.end_instrument_id = instrument_id;
     if (base_sequence != 0) {

@@ -8,6 +8,9 @@
 
 namespace furlong {
 
+// How long a clock bound in a receiver's ring holds. At the default drift rate it costs 4 us of max_age.
+inline constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
+
 // How far two clocks can drift apart in duration_ns, rounded up.
 [[nodiscard]] inline std::int64_t get_max_drift_ns(std::int64_t duration_ns, std::int64_t drift_ppm) noexcept {
   return duration_ns <= 0 ? 0 : (duration_ns / 1000 + 1) * drift_ppm / 1000 + 1;

@@ -4,10 +4,13 @@
 #include <bit>
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "core/partition_rule.hpp"
 #include "furlong/clock.hpp"
 #include "segment/feed_order.hpp"
 #include "transport/transport.hpp"
@@ -38,6 +41,42 @@ enum class FeedClock : std::uint8_t {
 };
 enum class IdleStrategy : std::uint8_t { kSpin, kSleep };
 
+// Which hosts a configuration has. With sites, each thread sees only those that it talks to
+// (protocol/sites/host_view.hpp).
+enum class HostView : std::uint8_t {
+  kCluster,     // All, as in the file.
+  kSite,        // Those of one site. Where that has no publishers, its gateways take their place.
+  kLinkServer,  // A gateway, and those that may take the stream from it.
+  kLinkClient,  // A gateway, and those from which it may take the stream.
+};
+
+// Of the link that brings a stream to a site.
+struct LinkConfig {
+  std::uint32_t copy_count = 1;
+  std::int64_t min_delay_ns = 0;  // A lower bound of the one-way delay in each direction.
+};
+
+struct SiteConfig {
+  std::string name;
+  std::optional<TransportKind> transport;
+  std::optional<std::int64_t> max_age_ns;  // For a stream that another site publishes.
+  LinkConfig link;
+};
+
+// Addresses from which plain hosts may join.
+struct Subnet {
+  std::uint32_t address = 0;
+  std::uint32_t mask = 0;
+  std::string site;
+
+  [[nodiscard]] bool contains(std::uint32_t host_address) const noexcept { return (host_address & mask) == address; }
+  friend bool operator==(const Subnet&, const Subnet&) = default;
+};
+
+[[nodiscard]] inline bool is_in_subnets(std::span<const Subnet> subnets, std::uint32_t address) noexcept {
+  return std::ranges::any_of(subnets, [address](const Subnet& subnet) { return subnet.contains(address); });
+}
+
 struct HostConfig {
   std::string name;
   std::uint32_t address = 0;  // Host byte order. It also selects the interface.
@@ -50,9 +89,14 @@ struct HostConfig {
   int writer_cpu = -1;  // -1: not pinned.
   int sender_cpu = -1;
   int recovery_cpu = -1;
-  int mirror_cpu = -1;      // A second sending thread, for the mirror group. -1: the sender thread serves both groups.
-  bool is_removed = false;  // By a reload. The entry stays, so that no index changes.
+  int mirror_cpu = -1;
+  bool has_mirror_thread = false;    // For the mirror group. If it spins, it also races for the ring.
+  bool is_removed = false;           // By a reload, or for lack of a lease. The entry stays, so that no index changes.
   std::uint32_t mirror_address = 0;  // Selects the interface of the mirror group. 0: that of `address`.
+  bool is_on_demand = false;         // It belongs to the stream only while it holds a lease (protocol/membership).
+  bool is_pinned = false;            // It takes this partition also without a reader.
+  bool is_gateway = false;           // An end of the link between sites. It also has is_recovery.
+  std::string site;
 };
 
 // Of one send call.
@@ -64,15 +108,25 @@ struct HostConfig {
 struct ClusterConfig {
   static constexpr std::size_t kMaxHostCount = 1024;
 
-  std::string stream;
+  std::string stream;  // STREAM+INDEX for one of several partitions.
+  PartitionRule partition_rule;
+  std::uint32_t partition_index = 0;
   std::uint32_t max_instruments = 1U << 17U;
   std::uint32_t user_kind_count = 0;
+  std::uint32_t book_depth = 0;
   std::int64_t max_age_ns = kMillisecondNs;
   std::string segment_group;  // The group that may read segments. Empty: the writer's own.
   std::vector<HostConfig> hosts;
-  // A reload appends and removes plain hosts between two polls, which invalidates references into `hosts`.
+  std::vector<Subnet> subnets;
+  // A reload or a lease changes `hosts` between two polls, which invalidates references into it.
   std::uint64_t host_list_version = 0;
   std::string path;  // The absolute path of the file that a reload reads.
+
+  std::vector<SiteConfig> sites;
+  HostView view = HostView::kCluster;
+  bool is_relayed = false;  // In this view, the hosts with is_publisher are gateways, which send what they received.
+  LinkConfig link;          // Of this view's site.
+  std::uint16_t link_base_port = 0;  // With sites: the gateways' base_port for the link.
 
   TransportKind transport = TransportKind::kMulticast;
   std::uint32_t live_group = 0xEFFF'4601;    // 239.255.70.1
@@ -86,6 +140,7 @@ struct ClusterConfig {
   // Of `hosts`, set by set_hosts. The first has the mirror addresses too.
   std::vector<std::uint32_t> publisher_addresses;
   std::vector<std::uint32_t> recovery_addresses;
+  bool has_leases = false;             // Whether it has subnets, or hosts with is_on_demand.
   std::int64_t batch_interval_ns = 0;  // See BatchPacer. 0: a sender never waits.
   std::uint32_t mtu = 1500;            // 576 to 9000.
   int multicast_ttl = 1;
@@ -110,6 +165,11 @@ struct ClusterConfig {
   std::shared_ptr<KeyStore> keys;
   std::shared_ptr<KeyStore> feed_keys;  // Of the live feed.
 
+  [[nodiscard]] bool is_partition() const noexcept { return partition_rule.get_count() > 1; }
+  // The name from which datagrams have their stream id. Processes with different rules thus ignore each other.
+  [[nodiscard]] std::string get_wire_name() const {
+    return is_partition() ? stream + "/" + std::to_string(partition_rule.get_hash()) : stream;
+  }
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t address, Port port) const noexcept {
     std::uint16_t first_port = base_port;
     if (shares_ports() && port == Port::kRecovery) {
@@ -122,10 +182,23 @@ struct ClusterConfig {
   }
   // Whether the receivers and recovery servers also serve other streams.
   [[nodiscard]] bool shares_ports() const noexcept { return publisher_base_port != 0; }
+  [[nodiscard]] bool is_link() const noexcept { return view >= HostView::kLinkServer; }
+  // Whether a host at `address` can get a lease.
+  [[nodiscard]] bool may_join(std::uint32_t address) const noexcept {
+    return is_in_subnets(subnets, address) || std::ranges::any_of(hosts, [&](const HostConfig& host) {
+             return host.is_on_demand && host.address == address;
+           });
+  }
+  // The gateways of a remote site have the stream from the link.
+  [[nodiscard]] bool takes_live_data(const HostConfig& host) const noexcept {
+    return !host.is_removed && !(is_relayed && host.is_publisher);
+  }
+  // Set `subnets` first.
   void set_hosts(std::vector<HostConfig> new_hosts) {
     hosts = std::move(new_hosts);
     publisher_addresses.clear();
     recovery_addresses.clear();
+    has_leases = !subnets.empty() || std::ranges::any_of(hosts, &HostConfig::is_on_demand);
     for (const HostConfig& host : hosts) {
       if (host.is_recovery) recovery_addresses.push_back(host.address);
       if (host.is_publisher) publisher_addresses.push_back(host.address);

@@ -23,7 +23,7 @@ struct HostContext {
   std::uint64_t random_seed;  // Different for each start of each process.
   // Like the transport, it is shared by the context's copies, which one thread uses at a time.
   std::shared_ptr<EnvelopeWriter> envelope_writer =
-      std::make_shared<EnvelopeWriter>(EnvelopeOptions{config.stream, config.keys});
+      std::make_shared<EnvelopeWriter>(EnvelopeOptions{config.get_wire_name(), config.keys});
 
   [[nodiscard]] const HostConfig& get_host() const noexcept { return config.hosts[host_index]; }
   [[nodiscard]] Endpoint get_endpoint(std::uint32_t other_host_index, Port port) const noexcept {
@@ -43,13 +43,14 @@ struct HostContext {
   }
   // Only that host accepts it.
   void send_message(std::uint32_t other_host_index, Port port, auto message) const noexcept {
+    if (config.hosts[other_host_index].is_removed) return;
     message.route.destination_address = config.hosts[other_host_index].address;
     send_message(get_endpoint(other_host_index, port), message);
   }
 
   // A value that only a host that receives at that address can know, so a forged source gets no bulk data sent to it.
   [[nodiscard]] std::uint64_t get_cookie(std::uint32_t other_host_index) const noexcept {
-    return derive_secret(random_seed, other_host_index);
+    return derive_secret(random_seed, config.hosts[other_host_index].address);
   }
 };
 

@@ -41,7 +41,7 @@ bool is_valid_request(const RequestMessage& request) noexcept {
 // False for a type, a purpose or a reason that a later release has added.
 bool is_supported(MessageType type, std::span<const std::byte> datagram) noexcept {
   if (type == MessageType::kProbe)
-    return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kStatedLoss;
+    return decode_fixed_part<ProbeMessage>(datagram).purpose <= ProbePurpose::kSubscription;
   if (type == MessageType::kStatus) return decode_fixed_part<StatusMessage>(datagram).reason <= StatusReason::kQueued;
   return type >= MessageType::kLive && type <= MessageType::kSnapshotRequest;
 }
@@ -67,7 +67,7 @@ MessageDecoder::MessageDecoder(const ClusterConfig& config, std::uint32_t host_i
     : config_(config),
       counters_(counters),
       own_address_(config.hosts.at(host_index).address),
-      envelope_reader_({config.stream, config.keys}),
+      envelope_reader_({config.get_wire_name(), config.keys}),
       replay_filter_(config.keys ? 4 * config.hosts.size() + 64 : 0) {
   index_hosts();
 }
@@ -83,6 +83,9 @@ void MessageDecoder::index_hosts() {
     if (host.is_publisher && host.mirror_address != 0) addresses_.push_back({host.mirror_address, index});
   }
   std::ranges::sort(addresses_, {}, &HostAddress::address);
+  replay_filter_.forget_hosts([this](std::uint32_t address) {
+    return !std::ranges::binary_search(addresses_, address, {}, &HostAddress::address);
+  });
 }
 
 std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagram, const Endpoint& source) noexcept {
@@ -93,15 +96,19 @@ std::optional<Message> MessageDecoder::decode(std::span<const std::byte> datagra
   counters_[Counter::kDatagramsReceived].add();
   if (!verify_envelope(datagram, source)) return std::nullopt;
   const auto header = read_unaligned<WireHeader>(datagram);
-  if (!is_supported(header.type, datagram)) return drop(Counter::kDatagramsUnsupported);
+  if (!is_supported(header.type, datagram)) [[unlikely]] {
+    if (header.type != MessageType::kJoin && header.type != MessageType::kMemberList)
+      return drop(Counter::kDatagramsUnsupported);
+    return config_.has_leases ? std::nullopt : drop(Counter::kDatagramsUnconfigured);  // For the ControlObserver.
+  }
   if (!parse_body(header, datagram)) return drop(Counter::kDatagramsMalformed);
   if (host_list_version_ != config_.host_list_version) [[unlikely]]
     index_hosts();
   const auto host = std::ranges::lower_bound(addresses_, source.address, {}, &HostAddress::address);
-  if (host == addresses_.end() || host->address != source.address ||
-      !is_permitted(header.type, config_.hosts[host->host_index], source)) {
-    return drop(Counter::kDatagramsUnconfigured);
-  }
+  // A host repeats what it sent before its lease was known here.
+  if (host == addresses_.end() || host->address != source.address)
+    return config_.may_join(source.address) ? std::nullopt : drop(Counter::kDatagramsUnconfigured);
+  if (!is_permitted(header.type, config_.hosts[host->host_index], source)) return drop(Counter::kDatagramsUnconfigured);
   if (is_replayed(header, datagram, config_.hosts[host->host_index])) return drop(Counter::kDatagramsReplayed);
   if (header.flags != 0) [[unlikely]]
     counters_[Counter::kDatagramsWithUnknownFlags].add();
@@ -129,7 +136,7 @@ bool MessageDecoder::is_replayed(const WireHeader& header, std::span<const std::
   const Route route = decode_fixed_part<ProbeMessage>(datagram).route;  // Every control message starts alike.
   return route.source_address != source_host.address ||
          (route.destination_address != 0 && route.destination_address != own_address_) ||
-         !replay_filter_.accept_counter(header.run_id, header.counter);
+         !replay_filter_.accept_counter(header.run_id, header.counter, source_host.address);
 }
 
 bool MessageDecoder::is_permitted(MessageType type, const HostConfig& host, const Endpoint& source) const noexcept {
@@ -167,7 +174,7 @@ bool MessageDecoder::parse_body(const WireHeader& header, std::span<const std::b
     case MessageType::kProbe: {
       const auto probe = decode_fixed_part<ProbeMessage>(datagram);
       return datagram.size() >= kMinRequestSize && probe.feed_generation < kMaxSequence &&
-             probe.feed_sequence < kMaxSequence && is_valid_time(probe.send_time_ns);
+             probe.batch_end_number < kMaxSequence / 2 && is_valid_time(probe.send_time_ns);
     }
     case MessageType::kStatus:
       return is_valid_status(decode_fixed_part<StatusMessage>(datagram));
@@ -192,6 +199,10 @@ inline bool MessageDecoder::check_user_kinds(std::uint32_t user_kinds) const noe
   return user_kinds >> config_.user_kind_count == 0 || check_instrument_id(config_.max_instruments);
 }
 
+inline bool MessageDecoder::check_book_depth(std::uint32_t depth) const noexcept {
+  return depth <= config_.book_depth || check_instrument_id(config_.max_instruments);
+}
+
 bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
   const auto header = decode_fixed_part<DataHeader>(datagram);
   if (!is_valid_sequence(header.first_sequence) || !is_valid_time(header.base.origin_time_ns)) return false;
@@ -199,10 +210,11 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
                                                          config_.max_instruments, &updates_[0]);
   if (status == FrameStatus::kMalformed) return false;
   if (status == FrameStatus::kIdOverLimit) return check_instrument_id(config_.max_instruments);
-  for (std::size_t index = 0; index < header.update_count && status == FrameStatus::kExtended; ++index) {
+  for (const std::size_t index : frame_decoder_.get_extended_indexes()) {
     const Update& update = updates_[index].update;
     if (update.kind != UpdateKind::kQuote && update.kind != UpdateKind::kTrade && update.kind != UpdateKind::kFeedGap &&
         (validate_update(update, config_.max_instruments) != PublishResult::kAccepted ||
+         (update.kind == UpdateKind::kBookReset && !check_book_depth(update.book_reset.depth)) ||
          (is_user_kind(update.kind) && !check_user_kinds(1U << get_user_kind_index(update.kind))))) {
       return false;
     }
@@ -233,7 +245,8 @@ bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const n
         is_valid = is_valid && (chunk.base_sequence == 0 ? instrument_id == next_id : instrument_id >= next_id) &&
                    instrument_id < end_id && entry.sequence < position.next_sequence &&
                    entry.status <= TradingStatus::kClosed && check_user_kinds(entry.user_kinds) &&
-                   (instrument_id < position.instrument_count || entry.user_kinds == 0);
+                   check_book_depth(entry.book_depth) &&
+                   (instrument_id < position.instrument_count || get_values_size(entry) == 0);
         next_id = instrument_id + std::uint64_t{1};
       });
   return is_whole && is_valid && (chunk.base_sequence != 0 || next_id == end_id);

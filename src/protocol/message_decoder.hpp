@@ -54,6 +54,7 @@ class MessageDecoder {
   [[nodiscard]] bool parse_body(const WireHeader& header, std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool check_instrument_id(std::uint64_t instrument_id) const noexcept;
   [[nodiscard]] bool check_user_kinds(std::uint32_t user_kinds) const noexcept;
+  [[nodiscard]] bool check_book_depth(std::uint32_t depth) const noexcept;
   [[nodiscard]] bool decode_data(std::span<const std::byte> datagram) noexcept;
   [[nodiscard]] bool is_valid_chunk(std::span<const std::byte> datagram) const noexcept;
 

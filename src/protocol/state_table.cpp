@@ -14,7 +14,8 @@ void StateTable::reset(std::uint64_t feed_session_id, std::uint64_t first_sequen
 
 bool StateTable::copy_from(const SegmentView& view) noexcept {
   if (view.get_geometry().max_instruments > max_instruments_ ||
-      view.get_geometry().user_kind_count > user_values_.get_kind_count()) {
+      view.get_geometry().user_kind_count > user_values_.get_kind_count() ||
+      view.get_geometry().book_depth > user_values_.get_books().get_max_depth()) {
     return false;
   }
   source_ = &view;
@@ -26,7 +27,7 @@ bool StateTable::copy_from(const SegmentView& view) noexcept {
 
 std::span<const InstrumentState> StateTable::make_snapshot_entries() noexcept {
   std::ranges::transform(directory_.get_former_symbols(), &entries_[state_.instrument_count], &FormerSymbol::to_entry);
-  return std::span(entries_).first(state_.get_entry_count());
+  return {entries_.get_data(), state_.get_entry_count()};
 }
 
 bool StateTable::begin(const StreamState& checkpoint) noexcept {
@@ -39,10 +40,7 @@ bool StateTable::begin(const StreamState& checkpoint) noexcept {
 bool StateTable::on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept {
   const std::uint32_t instrument_id = record.update.instrument_id;
   while (state_.instrument_count <= instrument_id) entries_[state_.instrument_count++] = {};
-  if (entries_[instrument_id].sequence < record.sequence) {
-    detail::apply_update(entries_[instrument_id], record.update, record.sequence, feed_gap);
-  }
-  user_values_.apply_update(instrument_id, record.update);
+  user_values_.replay_update(instrument_id, entries_[instrument_id], record.update, record.sequence, feed_gap);
   return true;
 }
 
@@ -55,12 +53,13 @@ void StateTable::apply(std::span<const Update> updates) noexcept {
       const InstrumentState& entry = entries_[updates[prefetch_count].instrument_id];
       __builtin_prefetch(&entry, 1);
       __builtin_prefetch(&entry.volume, 1);
+      user_values_.get_books().prefetch_row(updates[prefetch_count].instrument_id, updates[prefetch_count].kind);
     }
     const Update& update = updates[index];
     if (is_plain(update.kind) && update.instrument_id < state_.instrument_count) [[likely]] {
       state_.apply_event_step(update, state_.next_sequence);
-      detail::apply_update(entries_[update.instrument_id], update, state_.next_sequence++, state_.feed_gap);
-      user_values_.apply_update(update.instrument_id, update);
+      user_values_.apply_update(update.instrument_id, entries_[update.instrument_id], update, state_.next_sequence++,
+                                state_.feed_gap);
     } else {
       apply_special(update);
     }

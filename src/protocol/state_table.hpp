@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "os/huge_page_allocator.hpp"
+#include "os/page_population.hpp"
 #include "segment/segment_view.hpp"
 #include "segment/symbol_directory.hpp"
 
@@ -11,15 +11,15 @@ namespace furlong {
 // A whole table in private memory: a recovery server's snapshot, or a standby's own view of the feed.
 class StateTable {
  public:
-  explicit StateTable(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0)
+  explicit StateTable(std::uint32_t max_instruments, std::uint32_t user_kind_count = 0, std::uint32_t book_depth = 0)
       : max_instruments_(max_instruments),
         entries_(get_max_snapshot_entries(max_instruments)),
-        user_values_(max_instruments, user_kind_count),
+        user_values_(max_instruments, user_kind_count, book_depth),
         directory_(max_instruments) {}
 
   [[nodiscard]] const StreamPosition& get_position() const noexcept { return state_; }
   [[nodiscard]] std::span<const InstrumentState> get_entries() const noexcept {
-    return std::span(entries_).first(state_.instrument_count);
+    return {entries_.get_data(), state_.instrument_count};
   }
   // The entries and then the former symbols, until the next change.
   [[nodiscard]] std::span<const InstrumentState> make_snapshot_entries() noexcept;
@@ -44,6 +44,9 @@ class StateTable {
     entries_[instrument_id] = entry;
     source_->copy_user_values(instrument_id, entry, user_values_, instrument_id);
   }
+  void on_book(std::uint32_t instrument_id, std::span<const BookLevel> row) noexcept {
+    user_values_.get_books().set_row(instrument_id, row);
+  }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
   void on_former_symbol(const FormerSymbol& former) noexcept { directory_.append_former_symbol(former); }
 
@@ -51,7 +54,7 @@ class StateTable {
 
   StreamState state_;
   std::uint32_t max_instruments_;
-  HugePageVector<InstrumentState> entries_;
+  UninitializedArray<InstrumentState> entries_;  // Zeroing it would be part of a restarted publisher's outage.
   detail::UserValueTable user_values_;
   const SegmentView* source_ = nullptr;  // During copy_from.
   SymbolDirectory directory_;

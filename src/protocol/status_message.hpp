@@ -6,6 +6,9 @@
 
 namespace furlong {
 
+// Only in the status of a recovery server: its host's active publisher has exited.
+inline constexpr std::uint64_t kPublisherExitedFlag = 16384;
+
 // The maxima of what a process has heard of from any host.
 struct HighestKnown {
   Epoch epoch;

@@ -11,6 +11,7 @@
 namespace furlong {
 
 inline constexpr std::uint64_t kChecksumMultiplier = 0x9E37'79B9'7F4A'7C15;
+inline constexpr std::size_t kChecksumRotation = 19;  // Bits for each index.
 
 // Never zero, so that zeroed memory is damaged. `index` is an instrument id, a ring position or a list index.
 [[nodiscard]] inline std::uint64_t get_checksum_seed(std::uint64_t index) noexcept {
@@ -18,7 +19,7 @@ inline constexpr std::uint64_t kChecksumMultiplier = 0x9E37'79B9'7F4A'7C15;
 }
 
 [[nodiscard]] inline std::uint64_t get_checksum_term(std::uint64_t word, std::size_t word_index) noexcept {
-  return std::rotl(word, static_cast<int>(word_index * 19 % 64));
+  return std::rotl(word, static_cast<int>(word_index * kChecksumRotation % 64));
 }
 
 template <typename Value>

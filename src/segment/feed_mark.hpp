@@ -18,8 +18,8 @@ struct FeedMark {
   std::uint64_t next_sequence = 0;
   // 1 if the publisher has passed next_sequence without a message, so the mark stays until the feed's next one.
   std::uint32_t is_trailing = 0;
-  std::uint16_t is_late = 0;          // 1 if the excess delay was over half of max_age. It outlasts the publisher.
-  std::uint16_t has_stated_loss = 0;  // 1 if a handler has stated a loss in the session.
+  std::uint16_t is_late = 0;            // 1 if the excess delay was over half of max_age. It outlasts the publisher.
+  std::uint16_t repeated_delay_ms = 0;  // That of the publisher's DelayHistory.
 
   [[nodiscard]] bool is_conflict() const noexcept { return next_sequence == kConflictSequence; }
   // Whether a state at feed_sequence with this mark is of an earlier use of the session start than `current`: it has an
@@ -29,16 +29,14 @@ struct FeedMark {
     return next_sequence != 0 && sequence >= current.next_sequence && current.feed_time_ns > 0 &&
            feed_time_ns < current.feed_time_ns - kFeedTimeJitterNs;
   }
-  // `other` is of the same session. In a quiet market, a mark from before a stated loss has the same sequence.
+  // `other` is of the same session.
   [[nodiscard]] FeedMark merge(const FeedMark& other) const noexcept {
-    FeedMark mark = other.next_sequence < next_sequence ? *this : other;
-    mark.has_stated_loss = std::max(has_stated_loss, other.has_stated_loss);
-    return mark;
+    return other.next_sequence < next_sequence ? *this : other;
   }
 
   [[nodiscard]] Update make_record() const noexcept {
     Update record{.kind = kFeedMarkRecord, .source_time_ns = feed_time_ns};
-    record.payload_words = {next_sequence, is_trailing, is_late | std::uint64_t{has_stated_loss} << 16U};
+    record.payload_words = {next_sequence, is_trailing, is_late | std::uint64_t{repeated_delay_ms} << 16U};
     return record;
   }
   [[nodiscard]] static FeedMark from_record(const Update& record) noexcept {

@@ -78,9 +78,12 @@ RegionList plan_regions(const SegmentGeometry& geometry) noexcept {
       {RegionKind::kSlots, 0, geometry.ring_slots, sizeof(Slot), sizeof(Slot)},
       {RegionKind::kIdIndex, 0, geometry.ring_slots, sizeof(std::uint32_t), sizeof(std::uint32_t)},
       {RegionKind::kTable, 0, geometry.max_instruments, sizeof(TableEntry),
-       TableRows::get_min_row_size(sizeof(TableEntry), geometry.user_kind_count)},
+       TableRows::get_min_row_size(sizeof(TableEntry), geometry.user_kind_count, geometry.book_depth)},
       {RegionKind::kFormerSymbols, 0, get_max_former_symbols(geometry.max_instruments), kFormerSymbolSize,
        kFormerSymbolSize},
+      geometry.book_depth == 0 ? Region{}
+                               : Region{RegionKind::kBookLog, 0, detail::get_book_row_length(geometry.book_depth),
+                                        sizeof(BookLevel), sizeof(BookLevel)},
   }};
   std::uint64_t offset = kSegmentHeaderSize;
   for (Region& region : regions) {
@@ -107,13 +110,13 @@ void validate_geometry(const SegmentGeometry& geometry) {
       geometry.ring_slots > kMaxRingSlots || geometry.max_instruments == 0 ||
       geometry.max_instruments > kMaxInstrumentLimit || geometry.max_age_ns <= 0 ||
       geometry.max_age_ns > kMaxAgeLimitNs || geometry.user_kind_count > kMaxUserKindCount ||
-      geometry.partition_index >= geometry.partition_count) {
-    throw std::runtime_error("invalid segment geometry: ring_slots=" + to_string(geometry.ring_slots) +
-                             " max_instruments=" + to_string(geometry.max_instruments) +
-                             " max_age_ns=" + to_string(geometry.max_age_ns) +
-                             " user_kind_count=" + to_string(geometry.user_kind_count) +
-                             " partition_index=" + to_string(geometry.partition_index) +
-                             " partition_count=" + to_string(geometry.partition_count));
+      geometry.book_depth > kMaxBookDepth || geometry.partition_index >= geometry.partition_count) {
+    throw std::runtime_error(
+        "invalid segment geometry: ring_slots=" + to_string(geometry.ring_slots) +
+        " max_instruments=" + to_string(geometry.max_instruments) + " max_age_ns=" + to_string(geometry.max_age_ns) +
+        " user_kind_count=" + to_string(geometry.user_kind_count) + " book_depth=" + to_string(geometry.book_depth) +
+        " partition_index=" + to_string(geometry.partition_index) +
+        " partition_count=" + to_string(geometry.partition_count));
   }
 }
 
@@ -152,8 +155,14 @@ SegmentLayout::SegmentLayout(std::span<std::byte> memory) {
                   reinterpret_cast<std::uint64_t*>(&memory[find_planned(RegionKind::kIdIndex).offset]),
                   &header_->cursor, geometry_.ring_slots};
   const Region table = find_planned(RegionKind::kTable);
-  table_rows_ = {&memory[table.offset], geometry_.max_instruments,
-                 static_cast<std::uint32_t>(geometry_.user_kind_count), table.element_size, table.stride};
+  table_rows_ = {&memory[table.offset],
+                 geometry_.max_instruments,
+                 static_cast<std::uint32_t>(geometry_.user_kind_count),
+                 table.element_size,
+                 table.stride,
+                 static_cast<std::uint32_t>(geometry_.book_depth)};
+  if (geometry_.book_depth != 0)
+    table_rows_.book_log = reinterpret_cast<BookLevel*>(&memory[find_planned(RegionKind::kBookLog).offset]);
   const Region former_symbols = find_planned(RegionKind::kFormerSymbols);
   former_symbols_ = &memory[former_symbols.offset];
   former_symbol_stride_ = former_symbols.stride;

@@ -41,7 +41,9 @@ struct SegmentGeometry {
   std::uint64_t user_kind_count = 0;
   std::uint32_t partition_index = 0;  // A segment holds one partition of its stream.
   std::uint32_t partition_count = 1;
-  std::uint64_t site_id = 0;  // hash_text of the name of the host's site, or 0.
+  std::uint64_t site_id = 0;              // hash_text of the name of the host's site, or 0.
+  std::uint64_t partition_rule_hash = 0;  // PartitionRule::get_hash
+  std::uint64_t book_depth = 0;
   // Later releases add fields here.
 
   // Whether a writer with `other` can continue this segment.
@@ -49,7 +51,7 @@ struct SegmentGeometry {
     const auto get_constants = [](const SegmentGeometry& geometry) {
       return std::tie(geometry.magic, geometry.format_version, geometry.max_instruments, geometry.stream_id,
                       geometry.ring_slots, geometry.clock, geometry.user_kind_count, geometry.partition_index,
-                      geometry.partition_count);
+                      geometry.partition_count, geometry.partition_rule_hash, geometry.book_depth);
     };
     return get_constants(*this) == get_constants(other);
   }
@@ -65,7 +67,7 @@ struct StoredGeometry {
 };
 
 // A reader ignores the kinds that it does not know.
-enum class RegionKind : std::uint64_t { kNone, kSlots, kIdIndex, kTable, kFormerSymbols };
+enum class RegionKind : std::uint64_t { kNone, kSlots, kIdIndex, kTable, kFormerSymbols, kBookLog };
 
 // An array in the segment.
 struct Region {
@@ -104,6 +106,7 @@ struct SegmentHeader : StoredGeometry {
   alignas(128) ChangeLog change_log;
   // A futex. A thread of the writer's process increments and wakes it after updates. The writer never loads it.
   alignas(128) std::uint32_t wake_count;
+  std::uint32_t publisher_exit_word;  // The ThreadExitSignal of a publisher's sender thread. A new writer clears it.
 };
 
 inline constexpr std::size_t kSegmentHeaderSize = 4096;
@@ -137,6 +140,7 @@ class SegmentLayout {
   // Whether this build can write the segment: its regions are those of plan_regions.
   [[nodiscard]] bool has_planned_regions() const noexcept;
   [[nodiscard]] std::uint32_t& get_wake_count() const noexcept { return header_->wake_count; }
+  [[nodiscard]] std::uint32_t& get_publisher_exit_word() const noexcept { return header_->publisher_exit_word; }
 
  protected:
   [[nodiscard]] const RingMemory& get_ring_memory() const noexcept { return ring_memory_; }

@@ -14,6 +14,56 @@ namespace furlong {
 
 inline constexpr std::size_t kGroupSize = 8;
 
+// The counterpart of LineGroup for AVX2: four cache lines. A WordQuad is half of a line, or one word of each line.
+struct LineQuad {
+  static constexpr std::size_t kSize = 4;
+  using Line = WordLine<kAvx2Width>;
+
+  Line lines[kSize];
+
+  // Calls `function` with the index of each line.
+  template <typename Function>
+  [[gnu::always_inline]] static void visit_indexes(Function function) noexcept {
+    [&]<std::size_t... Index>(std::index_sequence<Index...>) { (function(Index), ...); }
+    (std::make_index_sequence<kSize>{});
+  }
+
+  [[nodiscard]] bool has_top_bit() const noexcept { return (lines[0] | lines[1] | lines[2] | lines[3]).has_top_bit(); }
+
+  void get_last_words(WordQuad& words) const noexcept {
+    words = __builtin_shufflevector(__builtin_shufflevector(lines[0].vectors[1], lines[1].vectors[1], 1, 5, 3, 7),
+                                    __builtin_shufflevector(lines[2].vectors[1], lines[3].vectors[1], 1, 5, 3, 7), 2, 3,
+                                    6, 7);
+  }
+
+  // For each line, the XOR of all words but the last, word i rotated left by (i + 1) * Step bits.
+  template <unsigned Step>
+  void fold_rotated(WordQuad& terms) const noexcept {
+    WordQuad halves[kSize];
+    visit_indexes([&](std::size_t index) {
+      halves[index] = lines[index].vectors[1] & WordQuad{UINT64_MAX, UINT64_MAX, UINT64_MAX, 0};
+      rotate_words<4 * Step>(halves[index]);
+      halves[index] ^= lines[index].vectors[0];
+    });
+    WordQuad pairs[kSize / 2];
+    for (const std::size_t index : {0, 1}) {
+      pairs[index] = __builtin_shufflevector(halves[2 * index], halves[2 * index + 1], 1, 5, 3, 7);
+      rotate_words<Step>(pairs[index]);
+      pairs[index] ^= __builtin_shufflevector(halves[2 * index], halves[2 * index + 1], 0, 4, 2, 6);
+    }
+    terms = __builtin_shufflevector(pairs[0], pairs[1], 2, 3, 6, 7);
+    rotate_words<2 * Step>(terms);
+    terms ^= __builtin_shufflevector(pairs[0], pairs[1], 0, 1, 4, 5);
+    rotate_words<Step>(terms);
+  }
+
+ private:
+  template <unsigned Count>
+  static void rotate_words(WordQuad& words) noexcept {
+    words = words << Count % 64 | words >> (64 - Count % 64);
+  }
+};
+
 #if defined(FURLONG_HAS_LINE_GROUPS)
 // Tests clear it, or is_avx2_enabled, to run the code of other processors.
 inline bool is_avx512_enabled = []() noexcept {
@@ -27,6 +77,8 @@ inline bool is_avx512_enabled = []() noexcept {
 // A cache line, or one word of each line of a group.
 using WordOctet [[gnu::vector_size(64), gnu::may_alias]] = std::uint64_t;
 inline constexpr WordOctet kLaneIndexes{0, 1, 2, 3, 4, 5, 6, 7};
+// Such a part is loaded and stored without a mask, because a masked store is not forwarded to a later load.
+inline constexpr std::uint8_t kHalfOctetMask = 0x0F;
 
 // NOLINTBEGIN(portability-simd-intrinsics)
 // In a lane mask, bit i stands for word i.

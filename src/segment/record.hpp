@@ -74,7 +74,7 @@ using detail::set_feed_step;
 // True for the kinds that change nothing but one existing instrument.
 [[nodiscard]] constexpr bool is_plain(UpdateKind kind) noexcept {
   return kind < UpdateKind::kDefinition || kind == UpdateKind::kTradeSummary || kind == UpdateKind::kLastTrade ||
-         is_user_kind(kind);
+         is_book_kind(kind) || is_user_kind(kind);
 }
 
 #if defined(FURLONG_HAS_LINE_GROUPS)

@@ -15,46 +15,15 @@
 #include "core/stream_name.hpp"
 #include "furlong/clock.hpp"
 #include "metrics/statistics_file.hpp"
-#include "os/accounts.hpp"
+#include "segment/partition_file.hpp"
 #include "segment/segment_owner.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
 namespace {
 
-constexpr mode_t kSegmentMode = 0640;
 // Readers create their files here. Setgid makes those readable by the group, and sticky protects them from each other.
 constexpr mode_t kStatisticsDirectoryMode = S_ISGID | S_ISVTX | 0770;
-constexpr int kOpenFlags = O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
-
-struct stat get_file_status(const FileDescriptor& descriptor, const std::string& path) {
-  struct stat status {};
-  if (fstat(descriptor.get(), &status) != 0) throw_errno("fstat failed: path=" + path);
-  return status;
-}
-
-// The directory may be world-writable, so another user can have created the path first.
-void require_ownership(const FileDescriptor& descriptor, const std::string& path) {
-  const uid_t owner_id = get_file_status(descriptor, path).st_uid;
-  if (owner_id == geteuid()) return;
-  throw std::runtime_error("the file belongs to another user: path=" + path + " owner_uid=" + std::to_string(owner_id) +
-                           " writer_uid=" + std::to_string(geteuid()) + "; remove it or run as that user");
-}
-
-gid_t find_group_id(const std::string& name) {
-  if (name.empty()) return getegid();
-  const std::optional<gid_t> group_id = find_group_by_name(name);
-  if (!group_id) throw std::runtime_error("no such group: segment_group=" + name);
-  return *group_id;
-}
-
-void set_permissions(const FileDescriptor& descriptor, const std::string& path, gid_t group_id, mode_t mode) {
-  require_ownership(descriptor, path);
-  if (fchown(descriptor.get(), static_cast<uid_t>(-1), group_id) != 0 || fchmod(descriptor.get(), mode) != 0) {
-    throw_errno("cannot set permissions (the writer must be a member of segment_group): path=" + path +
-                " gid=" + std::to_string(group_id));
-  }
-}
 
 // The lock has a file of its own, which readers cannot open, so that none can hold it.
 FileDescriptor take_writer_lock(const std::string& path) {
@@ -204,12 +173,16 @@ SegmentFile SegmentFile::open_for_writer(const WriterOptions& options) {
                                  .user_kind_count = options.user_kind_count,
                                  .partition_index = options.partition_index,
                                  .partition_count = options.partition_count,
-                                 .site_id = options.site.empty() ? 0 : hash_text(options.site)};
+                                 .site_id = options.site.empty() ? 0 : hash_text(options.site),
+                                 .partition_rule_hash = options.partition_rule_hash,
+                                 .book_depth = options.book_depth};
   validate_geometry(geometry);
   const gid_t group_id = find_group_id(options.group);
   std::filesystem::create_directories(options.directory);
   FileDescriptor lock = take_writer_lock(get_path(".lock"));
   create_statistics_directory(options.directory, options.stream, options.group);
+  // Readers would look for the partitions that the stream had before.
+  if (options.partition_count == 1) PartitionFile::remove_file(options.directory, options.stream);
 
   const std::string path = get_path(".segment");
   std::optional<SegmentFile> file = reuse_file(path, geometry, group_id);

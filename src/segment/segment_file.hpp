@@ -39,8 +39,10 @@ class SegmentFile {
     std::int64_t max_age_ns = 0;
     std::string group;  // Empty: the process's own.
     std::uint32_t user_kind_count = 0;
+    std::uint32_t book_depth = 0;
     std::uint32_t partition_index = 0;
     std::uint32_t partition_count = 1;
+    std::uint64_t partition_rule_hash = 0;
     std::string site;  // Empty in a cluster without sites.
   };
 

@@ -48,6 +48,34 @@ bool has_owner_rights(const struct stat& status, const std::string& path) {
 
 }  // namespace
 
+struct stat get_file_status(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat status {};
+  if (fstat(descriptor.get(), &status) != 0) throw_errno("fstat failed: path=" + path);
+  return status;
+}
+
+void require_ownership(const FileDescriptor& descriptor, const std::string& path) {
+  const uid_t owner_id = get_file_status(descriptor, path).st_uid;
+  if (owner_id == geteuid()) return;
+  throw std::runtime_error("the file belongs to another user: path=" + path + " owner_uid=" + std::to_string(owner_id) +
+                           " writer_uid=" + std::to_string(geteuid()) + "; remove it or run as that user");
+}
+
+gid_t find_group_id(const std::string& name) {
+  if (name.empty()) return getegid();
+  const std::optional<gid_t> group_id = find_group_by_name(name);
+  if (!group_id) throw std::runtime_error("no such group: segment_group=" + name);
+  return *group_id;
+}
+
+void set_permissions(const FileDescriptor& descriptor, const std::string& path, gid_t group_id, mode_t mode) {
+  require_ownership(descriptor, path);
+  if (fchown(descriptor.get(), static_cast<uid_t>(-1), group_id) != 0 || fchmod(descriptor.get(), mode) != 0) {
+    throw_errno("cannot set permissions (the writer must be a member of segment_group): path=" + path +
+                " gid=" + std::to_string(group_id));
+  }
+}
+
 void require_trusted_owner(const struct stat& status, const std::string& path) {
   if (may_be_unmapped(status.st_uid) && !has_owner_rights(status, path)) {
     if (has_exclusive_directories(path)) return;

@@ -43,7 +43,7 @@ bool SegmentWriter::resume_table() noexcept {
   append_first_record(update);
   if (const auto& epoch = header_->epoch_description;
       checkpoint->epoch != state_.epoch && epoch.is_intact() && epoch.value.epoch == state_.epoch) {
-    write_checkpoint();  // The ring may have no room for these records otherwise.
+    write_checkpoint();  // The ring may have no free slots for these records otherwise.
     append_epoch_description(epoch.value.start);
     flush_table();
   }

@@ -50,6 +50,7 @@ class SegmentView : public SegmentLayout, public RingView, public TableView {
   //   bool needs_entry(std::uint32_t instrument_id);
   //   std::uint32_t get_next_id();   optional: the next id that it needs, if it knows that
   //   void on_entry(std::uint32_t instrument_id, const InstrumentState&);
+  //   void on_book(std::uint32_t instrument_id, std::span<const BookLevel> row);   optional: follows its on_entry
   //   bool on_update(const Record&, const detail::FeedGapMark&);   applies it unless the entry already includes it
   //   void on_former_symbol(const FormerSymbol&);   optional
   //   std::uint64_t get_first_former_index();   optional: the former symbols before it are skipped
@@ -95,6 +96,7 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
   std::optional<StreamState> state = read_checkpoint();
   if (!state || state->instrument_count > geometry_.max_instruments || !sink.begin(*state)) return std::nullopt;
   InstrumentState entry;
+  detail::BookRowBuffer book;
   std::uint64_t highest_sequence = 0;
   for (std::uint32_t instrument_id = 0; instrument_id < state->instrument_count; ++instrument_id) {
     if constexpr (requires { sink.get_next_id(); }) {
@@ -107,9 +109,13 @@ std::optional<StreamState> SegmentView::copy_table(Sink& sink) const noexcept {
       prefetch_entry(later_id);
     }
     // Only the generation guards an install's stores, and a sink must never see a torn symbol or price.
-    if (!read_entry(instrument_id, entry) || !validate_read(header_->generation, generation)) return std::nullopt;
+    if (!read_entry(instrument_id, entry, book) || !validate_read(header_->generation, generation)) return std::nullopt;
     highest_sequence = std::max(highest_sequence, entry.sequence);
     sink.on_entry(instrument_id, entry);
+    if constexpr (requires { sink.on_book(instrument_id, book); }) {
+      if (entry.book_depth != 0 && entry.book_depth <= geometry_.book_depth)
+        sink.on_book(instrument_id, std::span(book).first(detail::get_book_row_length(entry.book_depth)));
+    }
   }
   // The writer commits the cursor before it changes the table, so no copied entry is ahead of the cursor loaded here.
   const bool is_replayed = replay_to_cursor(*state, [&](const Record& record) {

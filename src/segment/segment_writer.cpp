@@ -3,6 +3,7 @@
 #include <utility>
 
 #include <algorithm>
+#include <atomic>
 
 namespace furlong {
 
@@ -16,6 +17,7 @@ SegmentWriter::SegmentWriter(std::span<std::byte> memory)
     discard_table();
   }
   write_checkpoint();
+  std::atomic_ref(get_publisher_exit_word()).store(0, std::memory_order_relaxed);
 }
 
 void SegmentWriter::stop() noexcept {
@@ -106,12 +108,12 @@ InstrumentState SegmentWriter::get_entry(std::uint32_t instrument_id,
     if (kind_index < user_values.get_kind_count())
       user_values.open_row(instrument_id)[kind_index] = load_user_value(instrument_id, kind_index);
   });
+  user_values.get_books().set_row(instrument_id, table_writer_.get_book(instrument_id));
   // Only plain updates, which have keys, can still be missing from the table.
   for (std::uint64_t position = table_writer_.get_position(); position < ring_writer_.get_cursor(); ++position) {
     if (ring_writer_.get_staged_key(position) != instrument_id + 1) continue;
     const Record& record = ring_writer_.get_staged_record(position);
-    detail::apply_update(entry, record.update, record.sequence, table_writer_.get_feed_gap());
-    user_values.apply_update(instrument_id, record.update);
+    user_values.apply_update(instrument_id, entry, record.update, record.sequence, table_writer_.get_feed_gap());
   }
   return entry;
 }
@@ -262,6 +264,7 @@ void SegmentWriter::write_checkpoint() noexcept {
   // successor of this writer could not read if the process died between the two.
   store_shared(header_->checkpoint_number, number, std::memory_order_release);
   next_checkpoint_position_ = ring_writer_.get_cursor() + checkpoint_interval_;
+  if (overwrite_guard_) overwrite_guard_(next_checkpoint_position_ + ring_writer_.get_max_batch_size());
 }
 
 }  // namespace furlong

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 
 #include "os/progress_signal.hpp"
@@ -12,8 +13,14 @@
 
 namespace furlong {
 
-// The one writer of a segment. It never waits, and reads nothing that a reader writes. It resolves symbols, keeps the
-// stream state and the header, and passes records to a RingWriter and from there to a TableWriter.
+// Whether a definition of `symbol` would only repeat what the entry has.
+[[nodiscard]] inline bool has_valid_symbol(const InstrumentState& entry, const Symbol& symbol,
+                                           const detail::FeedGapMark& feed_gap) noexcept {
+  return entry.symbol == symbol && (detail::get_valid_fields(entry, feed_gap) & kDefinitionValid) != 0;
+}
+
+// The one writer of a segment. It never waits for a reader, and reads nothing that a reader writes. It resolves
+// symbols, keeps the stream state and the header, and passes records to a RingWriter and from there to a TableWriter.
 //
 // Invariant, with a table:
 // - checkpoint position <= table position <= cursor <= get_state().ring_position, all within half a lap.
@@ -28,10 +35,11 @@ class SegmentWriter : public SegmentView {
 
   // Includes records that are not committed yet.
   [[nodiscard]] const StreamState& get_state() const noexcept { return state_; }
+  [[nodiscard]] std::span<std::byte> get_private_table_memory() noexcept { return table_writer_.get_private_memory(); }
   [[nodiscard]] bool has_table() const noexcept { return has_table_; }
   // As of the last commit. `instrument_id` must be below get_state().instrument_count.
   [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id) const noexcept;
-  // The same, and copies its user values to the row instrument_id.
+  // The same, and copies its user values and its book to the row instrument_id.
   [[nodiscard]] InstrumentState get_entry(std::uint32_t instrument_id,
                                           detail::UserValueTable& user_values) const noexcept;
   // As of the table, which trails the last commit until flush_table().
@@ -86,6 +94,11 @@ class SegmentWriter : public SegmentView {
 
   // Each later commit reports the next sequence to `signal`, unless that is null.
   void set_update_signal(ProgressSignal* signal) noexcept { update_signal_ = signal; }
+  [[nodiscard]] ProgressSignal* get_update_signal() const noexcept { return update_signal_; }
+  // For a RacingWriter. Unless `guard` is empty, each checkpoint calls it with a position below which the writer stays
+  // until the next one. It returns once no other thread can store to those slots for the previous lap.
+  void set_overwrite_guard(std::function<void(std::uint64_t)> guard) noexcept { overwrite_guard_ = std::move(guard); }
+  void set_symbol_filter(SymbolFilter* filter) noexcept { directory_.set_filter(filter); }
 
   // Tells readers that the segment has no writer. It must be the last call.
   void stop() noexcept;
@@ -116,6 +129,27 @@ class SegmentWriter : public SegmentView {
   }
   void append_update(const Update& update, std::int64_t origin_time_ns) noexcept {
     append_record(update, origin_time_ns);
+  }
+  // For the next records, if a RacingWriter has stored their slots: control records, plain updates of known ids,
+  // repeated definitions, and listings of a new symbol with the next id. It takes the first one, or a run of updates,
+  // and returns their number.
+  template <typename RecordType>
+  [[nodiscard]] std::uint64_t adopt_records(std::span<const RecordType> records) noexcept {
+    records = records.first(std::min(records.size(), ring_writer_.get_max_run_size()));
+    const auto [count, partial_count] = call_with_widest_vectors(
+        [&](auto width) { return ring_writer_.adopt_run<width>(records, state_.instrument_count); });
+    advance_state(count, partial_count);
+    if (count == 0) {
+      const Record& record = records.front();
+      if (record.update.kind == UpdateKind::kDefinition) {
+        directory_.assign_symbol(record.update.instrument_id, record.update.symbol);
+        next_checkpoint_position_ = 0;
+      }
+      ring_writer_.adopt_record(record, kBroadcastKey);
+      state_.advance(record);
+    }
+    if (ring_writer_.is_batch_full()) commit();
+    return std::max<std::uint64_t>(count, 1);
   }
   // Only for a backtest, whose recording can lack sequences. A control record must follow.
   void skip_sequences(std::uint64_t count) noexcept { state_.next_sequence += count; }
@@ -166,14 +200,21 @@ class SegmentWriter : public SegmentView {
     return count;
   }
 #endif
+  // Accounts for the indexed update that was just appended.
+  void advance_state(const Update& update, std::int64_t origin_time_ns) noexcept {
+    const std::uint64_t sequence = state_.next_sequence;
+    state_.skip_plain(state_.ring_position, sequence, origin_time_ns);
+    state_.apply_feed_step(get_feed_step(update), sequence);
+    state_.apply_event_step(update, sequence);
+  }
   // Accounts for the run that was just appended.
   void advance_state(std::uint64_t count, std::uint64_t partial_count) noexcept {
     const std::uint64_t position = state_.ring_position;
     if (count != 0) state_.advance_run(ring_writer_.get_staged_records(position, position + count), partial_count);
   }
-  // Appends up to max_count updates, and returns their number. It stops at one that is not a plain update of a known id
-  // or, with TakesDefinitions, a repeated definition or a new listing. Without them, the loop fits the registers,
-  // so a run with them also ends once a whole group has had none.
+  // Appends up to max_count updates, and returns their number. It stops at one that is not a plain update of a known
+  // id, a repeated definition or, with TakesDefinitions, a new listing. That also prefetches for later definitions, and
+  // its loop does not fit the registers, so such a run also ends once a whole group has had none.
   template <std::size_t Width, bool TakesDefinitions, typename GetUpdate>
   std::uint64_t append_run(std::uint64_t max_count, GetUpdate get_update) noexcept {
     // Local copies stay in registers across the stores.
@@ -197,11 +238,14 @@ class SegmentWriter : public SegmentView {
       std::uint32_t key = instrument_id + 1;
       if (TakesDefinitions && index > end_index) return RingWriter::kEndOfRun;
       if (!is_plain(update.kind) || instrument_id >= instrument_count) [[unlikely]] {
-        if (!TakesDefinitions || update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
-        end_index = index + kGroupSize;
-        prefetch_definitions(index);
+        if (update.kind != UpdateKind::kDefinition) return RingWriter::kEndOfRun;
+        if constexpr (TakesDefinitions) {
+          end_index = index + kGroupSize;
+          prefetch_definitions(index);
+        }
         if (!is_repeated_definition(update)) {
-          if (instrument_id != instrument_count || !directory_.try_add_listing(update)) return RingWriter::kEndOfRun;
+          if (!TakesDefinitions || instrument_id != instrument_count || !directory_.try_add_listing(update))
+            return RingWriter::kEndOfRun;
           state_.instrument_count = ++instrument_count;
           next_checkpoint_position_ = 0;
           key = kBroadcastKey;
@@ -215,14 +259,10 @@ class SegmentWriter : public SegmentView {
     return count;
   }
   void append_record(const Update& update, std::int64_t origin_time_ns) noexcept {
-    const std::uint64_t position = state_.ring_position;
-    const std::uint64_t sequence = state_.next_sequence;
     if ((is_plain(update.kind) && update.instrument_id < state_.instrument_count) || is_repeated_definition(update))
         [[likely]] {
-      ring_writer_.append_record(update, sequence, origin_time_ns, update.instrument_id + 1);
-      state_.skip_plain(position, sequence, origin_time_ns);
-      state_.apply_feed_step(get_feed_step(update), sequence);
-      state_.apply_event_step(update, sequence);
+      ring_writer_.append_record(update, state_.next_sequence, origin_time_ns, update.instrument_id + 1);
+      advance_state(update, origin_time_ns);
     } else {
       append_unindexed_record(update, origin_time_ns);
     }
@@ -241,9 +281,7 @@ class SegmentWriter : public SegmentView {
     // A refresh cycle goes by id, and its definitions can be too far apart for any other prefetch.
     table_writer_.get_prefetcher().prefetch_row(update.instrument_id + kRefreshPrefetchDistance,
                                                 UpdateKind::kDefinition);
-    const InstrumentState& entry = table_writer_.get_state(update.instrument_id);
-    return entry.symbol == update.symbol &&
-           (detail::get_valid_fields(entry, table_writer_.get_feed_gap()) & kDefinitionValid) != 0;
+    return has_valid_symbol(table_writer_.get_state(update.instrument_id), update.symbol, table_writer_.get_feed_gap());
   }
   // Relaxed: a reader loads it after a checkpoint, and every checkpoint that includes the change is written later.
   void mark_symbol_change() noexcept {
@@ -277,6 +315,7 @@ class SegmentWriter : public SegmentView {
   bool has_table_ = false;
   bool has_install_changed_symbols_ = false;
   ProgressSignal* update_signal_ = nullptr;
+  std::function<void(std::uint64_t)> overwrite_guard_;
 };
 
 }  // namespace furlong

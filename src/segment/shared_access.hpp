@@ -35,17 +35,18 @@ inline void fence_shared(std::memory_order order) noexcept { std::atomic_thread_
 #endif
 }
 
+inline void load_shared_vector(const std::uint64_t* words, WordPair& value) noexcept {
+  value = load_shared_pair(words);
+}
+inline void load_shared_vector(const std::uint64_t* words, WordQuad& value) noexcept {
+  value = *reinterpret_cast<const volatile WordQuad*>(words);
+}
+
 // The caller must ignore the last word.
 template <std::size_t Width>
 [[nodiscard]] inline WordLine<Width> load_shared_line(const std::uint64_t* words) noexcept {
   WordLine<Width> line;
-  line.visit_indexes([&](std::size_t index) {
-    if constexpr (Width == kPortableWidth) {
-      line.vectors[index] = load_shared_pair(words + index * Width);
-    } else {
-      line.vectors[index] = *reinterpret_cast<const volatile WordQuad*>(words + index * Width);
-    }
-  });
+  line.visit_indexes([&](std::size_t index) { load_shared_vector(words + index * Width, line.vectors[index]); });
   return line;
 }
 
@@ -84,6 +85,18 @@ inline void stream_shared_line(std::uint64_t* words, const WordLine<Width>& line
 #if defined(FURLONG_HAS_LINE_GROUPS)
 [[nodiscard, FURLONG_AVX512]] inline WordOctet load_shared_octet(const std::uint64_t* words) noexcept {
   return *reinterpret_cast<const volatile WordOctet*>(words);
+}
+
+// The words of `value` that have a bit in word_mask, as relaxed atomics with the alignment of one word.
+[[FURLONG_AVX512]] inline void store_shared_words(std::uint64_t* words, std::uint8_t word_mask,
+                                                  WordOctet value) noexcept {
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // A successor relies on the program order of the stores.
+  if (word_mask == kHalfOctetMask) {
+    *reinterpret_cast<VectorTypes<kAvx2Width>::Unaligned*>(words) = __builtin_shufflevector(value, value, 0, 1, 2, 3);
+  } else {
+    _mm512_mask_storeu_epi64(words, word_mask, reinterpret_cast<__m512i>(value));  // NOLINT(portability-*)
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 [[FURLONG_AVX512]] inline void stream_shared_octet(std::uint64_t* words, WordOctet value) noexcept {

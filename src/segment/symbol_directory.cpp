@@ -21,6 +21,14 @@ SymbolDirectory::SymbolDirectory(std::uint32_t max_instruments)
   nodes_.clear();
 }
 
+void SymbolDirectory::set_filter(SymbolFilter* filter) noexcept {
+  filter_ = filter;
+  for (const Node& node : nodes_) {
+    if (node.symbol != Symbol{}) add_to_filter(node.symbol);
+  }
+  for (const FormerSymbol& former : former_symbols_) add_to_filter(former.symbol);
+}
+
 std::uint8_t SymbolDirectory::get_contradicted_defaults(const InstrumentState& state) noexcept {
   if (!state.has_valid(kDefinitionValid)) return kDefaultFields;  // The id's later updates can be another symbol's.
   std::uint8_t fields = ~state.valid_fields & kDefaultFields;
@@ -40,6 +48,7 @@ void SymbolDirectory::append_former_symbol(const FormerSymbol& former) noexcept 
   std::uint32_t& first_index = first_former_indexes_[hash_symbol(former.symbol) % first_former_indexes_.size()];
   next_former_indexes_[index] = std::exchange(first_index, index);
   former_symbols_.push_back(former);
+  add_to_filter(former.symbol);
 }
 
 void SymbolDirectory::add_former_symbol(const FormerSymbol& former) noexcept {
@@ -66,6 +75,7 @@ void SymbolDirectory::assign_symbol(std::uint32_t instrument_id, const Symbol& s
     while (*link != instrument_id) link = &nodes_[*link].next_id;
     *link = node.next_id;
   }
+  if (symbol != Symbol{}) add_to_filter(symbol);
   node = {symbol, symbol != Symbol{} ? std::exchange(first_ids_[get_bucket(symbol)], instrument_id) : kNoId};
 }
 

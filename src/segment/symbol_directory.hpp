@@ -8,8 +8,10 @@
 #include "core/spin.hpp"
 #include "core/symbol_hash.hpp"
 #include "furlong/detail/apply_update.hpp"
+#include "furlong/detail/feed_event.hpp"
 #include "os/huge_page_allocator.hpp"
 #include "segment/former_symbol.hpp"
+#include "segment/symbol_filter.hpp"
 
 namespace furlong {
 
@@ -25,6 +27,10 @@ class SymbolDirectory {
   };
 
   explicit SymbolDirectory(std::uint32_t max_instruments);
+
+  // Unless `filter` is null, it gets each symbol of an id or of the former symbols, now and later. It gets the empty
+  // one only if that list is full.
+  void set_filter(SymbolFilter* filter) noexcept;
 
   [[nodiscard]] std::span<const FormerSymbol> get_former_symbols() const noexcept { return former_symbols_; }
   void clear_former_symbols() noexcept;
@@ -70,12 +76,16 @@ class SymbolDirectory {
   }
   void prefetch_symbol(const Symbol& symbol) const noexcept { prefetch_for_write(&first_ids_[get_bucket(symbol)]); }
 
+  [[nodiscard]] static bool has_listing_flags(const Update& definition) noexcept {
+    return (definition.flags & ~(kEndOfEventFlag | kRefreshFlag)) == 0;
+  }
   // For a definition of the id after the highest. False, with no effect, unless it resolves to itself.
   [[nodiscard]] bool try_add_listing(const Update& definition) noexcept {
-    if (definition.instrument_id != nodes_.size() || (definition.flags & ~(kEndOfEventFlag | kRefreshFlag)) != 0 ||
-        !former_symbols_.empty() || find_id(definition.symbol) != kNoId) {
+    if (definition.instrument_id != nodes_.size() || !has_listing_flags(definition) || !former_symbols_.empty() ||
+        find_id(definition.symbol) != kNoId) {
       return false;
     }
+    add_to_filter(definition.symbol);
     Node& node = nodes_.emplace_back();
     node.symbol = definition.symbol;
     node.next_id = std::exchange(first_ids_[get_bucket(definition.symbol)], definition.instrument_id);
@@ -88,7 +98,12 @@ class SymbolDirectory {
   [[nodiscard]] Resolution resolve_update(const Update& update, std::uint64_t sequence, GetEntry get_entry) noexcept {
     if (update.kind == UpdateKind::kInvalidation && (update.flags & detail::kBySymbolFlag) != 0) {
       const std::uint32_t instrument_id = find_id(update.symbol);
-      if (instrument_id != kNoId) return {make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid)};
+      if (instrument_id != kNoId) {
+        Update invalidation = make_invalidation(instrument_id, update.source_time_ns, kAllFieldsValid);
+        invalidation.flags = update.flags & kEndOfEventFlag;
+        detail::set_feed_step(invalidation, detail::get_feed_step(update));
+        return {invalidation};
+      }
       add_former_symbol({update.symbol, sequence, kDefaultFields});
       return {update};
     }
@@ -135,6 +150,9 @@ class SymbolDirectory {
   [[nodiscard]] std::size_t get_bucket(const Symbol& symbol) const noexcept {
     return hash_symbol(symbol) & (first_ids_.size() - 1);
   }
+  void add_to_filter(const Symbol& symbol) noexcept {
+    if (filter_ != nullptr) filter_->add_symbol(symbol);
+  }
   // Appends it unless the list already covers its fields.
   void add_former_symbol(const FormerSymbol& former) noexcept;
   [[nodiscard]] std::uint8_t find_unknown_fields(const Symbol& symbol) const noexcept;
@@ -146,6 +164,7 @@ class SymbolDirectory {
   std::vector<FormerSymbol> former_symbols_;
   std::vector<std::uint32_t> next_former_indexes_;  // Its size is the list's capacity.
   std::vector<std::uint32_t> first_former_indexes_;
+  SymbolFilter* filter_ = nullptr;
 };
 
 }  // namespace furlong

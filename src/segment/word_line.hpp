@@ -43,6 +43,15 @@ inline void set_words(WordPair& pair, const std::uint64_t* words) noexcept { pai
 [[nodiscard, gnu::target("avx2")]] inline unsigned get_top_bits(const WordQuad& quad) noexcept {
   return _mm256_movemask_pd(reinterpret_cast<__m256d>(quad));
 }
+#else
+// Only x86-64 runs the code of kAvx2Width, but every target compiles it.
+inline void set_words(WordQuad& quad, const std::uint64_t* words) noexcept {
+  quad = WordQuad{words[0], words[1], words[2], words[3]};
+}
+
+[[nodiscard]] inline unsigned get_top_bits(const WordQuad& quad) noexcept {
+  return get_top_bits(WordPair{quad[0], quad[1]}) | get_top_bits(WordPair{quad[2], quad[3]}) << 2U;
+}
 #endif
 // NOLINTEND(portability-simd-intrinsics)
 
@@ -51,11 +60,13 @@ struct VectorTypes;
 template <>
 struct VectorTypes<kPortableWidth> {
   using Aligned = WordPair;
+  using HalfWords [[gnu::vector_size(16)]] = std::uint32_t;
   using Unaligned [[gnu::vector_size(16), gnu::may_alias, gnu::aligned(1)]] = std::uint64_t;
 };
 template <>
 struct VectorTypes<kAvx2Width> {
   using Aligned = WordQuad;
+  using HalfWords [[gnu::vector_size(32)]] = std::uint32_t;
   using Unaligned [[gnu::vector_size(32), gnu::may_alias, gnu::aligned(1)]] = std::uint64_t;
 };
 

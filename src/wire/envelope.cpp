@@ -10,6 +10,7 @@
 #include <system_error>
 
 #include "core/stream_name.hpp"
+#include "segment/word_line.hpp"
 
 namespace furlong {
 namespace {
@@ -37,13 +38,24 @@ std::span<const std::byte> get_second_part(std::span<const std::byte> datagram) 
   return datagram.subspan(offsetof(WireHeader, body_size));
 }
 
+#ifdef FURLONG_HAS_XXHASH_DISPATCH
+// Debian's library leaves the upper halves of the vector registers in use. That costs 170 ns on Intel processors.
+[[gnu::target("avx")]] void clear_upper_halves() noexcept { _mm256_zeroupper(); }
+#endif
+
 bool has_valid_checksum(std::span<const std::byte> datagram) noexcept {
   return read_unaligned<std::uint32_t>(datagram, offsetof(WireHeader, checksum)) == compute_checksum(datagram);
 }
 
 }  // namespace
 
-std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept { return XXH3_64bits(bytes.data(), bytes.size()); }
+std::uint64_t hash_bytes(std::span<const std::byte> bytes) noexcept {
+  const std::uint64_t hash = XXH3_64bits(bytes.data(), bytes.size());
+#ifdef FURLONG_HAS_XXHASH_DISPATCH
+  if (is_avx2_enabled) clear_upper_halves();
+#endif
+  return hash;
+}
 
 std::uint32_t compute_checksum(std::span<const std::byte> datagram) noexcept {
   const std::span<const std::byte> body = datagram.subspan(offsetof(WireHeader, stream_id));

@@ -28,6 +28,8 @@ enum class MessageType : std::uint8_t {
   kRepairRequest,
   kSnapshotRequest,
   kFragment,  // Of the rotation (protocol/relay/fragment.hpp).
+  kJoin,      // Of the leases (protocol/membership/membership.hpp).
+  kMemberList,
   // The live feed.
   kFeedRecords = 64,
   kFeedFrame,

@@ -19,6 +19,8 @@ static_assert(offsetof(Record, origin_time_ns) == kEncodedOriginTimeOffset &&
               offsetof(TimedUpdate, origin_time_ns) == sizeof(Update));
 static_assert(kAbsentPrice == kNoPrice && kPartialStep == 1 &&
               kDefaultKindAndFlags == (static_cast<unsigned>(UpdateKind::kQuote) | kEndOfEventFlag << 8U));
+static_assert(UpdateKind::kBidLevel == UpdateKind{9} && UpdateKind::kAskLevel == UpdateKind{10} &&
+              kRefreshInEventFlag == 0x10);
 
 constexpr std::size_t kExtendedPrefixSize = 3;
 constexpr std::uint64_t kExtendedFlag = 1U << kExtendedControlBit;
@@ -182,7 +184,8 @@ std::size_t FrameEncoder::append_rows(std::span<const Record> records, const Enc
     row.write_to(first_row + offset);
     controls[index] = static_cast<std::byte>(kExtendedFlag | row.get_size());
     offset += row.get_size();
-    misfit_count += update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade ? 1 : 0;
+    misfit_count +=
+        update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade || is_level_kind(update.kind) ? 1 : 0;
   }
   rows_size_ = offset;
   update_count_ += index;
@@ -198,7 +201,8 @@ std::size_t FrameEncoder::finish_frame(bool should_pad) noexcept {
   return static_cast<std::size_t>(end - frame_.data()) + sizeof(RowLayout);
 }
 
-FrameDecoder::FrameDecoder(const RowCodec& codec) noexcept : codec_(&codec), constants_(compute_constants(layout_)) {}
+FrameDecoder::FrameDecoder(const RowCodec& codec) noexcept
+    : codec_(&codec), constants_(compute_decoding_constants(layout_)) {}
 
 inline bool FrameDecoder::set_layout(std::span<const std::byte, sizeof(RowLayout)> bytes) noexcept {
   if (std::memcmp(bytes.data(), &layout_, sizeof(layout_)) == 0) [[likely]]
@@ -206,7 +210,7 @@ inline bool FrameDecoder::set_layout(std::span<const std::byte, sizeof(RowLayout
   const auto layout = read_unaligned<RowLayout>(bytes);
   if (!is_valid_layout(layout)) return false;
   layout_ = layout;
-  constants_ = compute_constants(layout);
+  constants_ = compute_decoding_constants(layout);
   return true;
 }
 
@@ -214,6 +218,7 @@ template <RecordType Type, typename Record>
 FrameStatus FrameDecoder::decode_records(std::span<const std::byte> frame, std::size_t update_count,
                                          const FrameTimes& base, std::uint32_t max_instruments,
                                          Record* records) noexcept {
+  extended_count_ = 0;
   if (update_count == 0) return FrameStatus::kCompact;
   if (update_count > kMaxFrameUpdateCount || frame.size() < update_count + sizeof(RowLayout) ||
       !set_layout(frame.last<sizeof(RowLayout)>())) {
@@ -225,7 +230,6 @@ FrameStatus FrameDecoder::decode_records(std::span<const std::byte> frame, std::
   const RowCodec& codec = select_codec(codec_, update_count);
   DecodedRows rows;
   rows.end_offset = rows.excess_ids = 0;
-  FrameStatus status = FrameStatus::kCompact;
   for (std::size_t first = 0; first < update_count; first += kRowBlockSize) {
     const std::size_t count = std::min(update_count - first, kRowBlockSize);
     if (!codec.decode_rows(constants_, Type, frame.data(), rows_size, first, count, max_id, times, rows,
@@ -244,10 +248,11 @@ FrameStatus FrameDecoder::decode_records(std::span<const std::byte> frame, std::
       const std::size_t size = std::to_integer<std::size_t>(controls[index]) - kExtendedFlag;
       if (!decode_extended_row(frame.subspan(rows.offsets[index]), size, update)) return FrameStatus::kMalformed;
       rows.excess_ids |= max_id - update.instrument_id;
-      status = FrameStatus::kExtended;
+      extended_indexes_[extended_count_++] = static_cast<std::uint16_t>(first + index);
     }
   }
-  return rows.excess_ids >> 63U != 0 ? FrameStatus::kIdOverLimit : status;
+  if (rows.excess_ids >> 63U != 0) return FrameStatus::kIdOverLimit;
+  return extended_count_ != 0 ? FrameStatus::kExtended : FrameStatus::kCompact;
 }
 
 FrameStatus FrameDecoder::decode_frame(std::span<const std::byte> frame, std::size_t update_count,

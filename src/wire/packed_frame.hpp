@@ -65,7 +65,7 @@ class FrameEncoder {
 };
 
 enum class [[nodiscard]] FrameStatus : std::uint8_t{
-    kCompact,      // Every update is a quote or a trade.
+    kCompact,      // Every update is a quote, a trade or a level.
     kExtended,     // Updates can have any kind and content.
     kIdOverLimit,  // An instrument id is at least max_instruments. All updates were decoded.
     kMalformed,
@@ -82,6 +82,10 @@ class FrameDecoder {
                            std::uint32_t max_instruments, TimedUpdate* records) noexcept;
   FrameStatus decode_frame(std::span<const std::byte> frame, std::size_t update_count, const FrameTimes& times,
                            std::uint32_t max_instruments, Update* updates) noexcept;
+  // Of the last frame: the indexes of the only updates that can have any kind and content.
+  [[nodiscard]] std::span<const std::uint16_t> get_extended_indexes() const noexcept {
+    return std::span(extended_indexes_).first(extended_count_);
+  }
 
  private:
   template <RecordType Type, typename Record>
@@ -91,7 +95,9 @@ class FrameDecoder {
 
   const RowCodec* codec_;
   RowLayout layout_{};
-  RowConstants constants_;  // Of layout_.
+  DecodingConstants constants_;  // Of layout_.
+  std::size_t extended_count_ = 0;
+  std::array<std::uint16_t, kMaxFrameUpdateCount> extended_indexes_{};
 };
 
 }  // namespace furlong

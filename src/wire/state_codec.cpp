@@ -13,8 +13,10 @@ namespace furlong {
 namespace {
 
 static_assert(sizeof(InstrumentState) % 8 == 0);
-// In the encoded is_defined. The id takes the bytes of lost_user_kinds, which is rarely nonzero and then follows.
+// In the encoded is_defined. The id takes the bytes of book_depth, and of lost_user_kinds, which is rarely nonzero and
+// then follows.
 constexpr std::uint8_t kLostKindsFlag = 2;
+constexpr unsigned kBookDepthShift = 2;
 
 // What one byte of the mask means for its 8 bytes of an entry.
 struct MaskByte {
@@ -121,7 +123,8 @@ std::size_t unpack_entry(std::span<const std::byte> source, InstrumentState& ent
 std::size_t StateCodec::encode_state(std::uint32_t instrument_id, const InstrumentState& state,
                                      std::span<std::byte, kMaxEncodedStateSize> target) noexcept {
   InstrumentState entry = state;
-  entry.reserved = {static_cast<std::uint8_t>(instrument_id)};
+  entry.is_defined |= state.book_depth << kBookDepthShift;
+  entry.book_depth = static_cast<std::uint8_t>(instrument_id);
   entry.lost_user_kinds = static_cast<std::uint16_t>(instrument_id >> 8U);
   if (state.lost_user_kinds != 0) entry.is_defined |= kLostKindsFlag;
   const std::size_t size = pack_entry(entry, previous_, target.data());
@@ -132,14 +135,14 @@ std::size_t StateCodec::encode_state(std::uint32_t instrument_id, const Instrume
 
 std::size_t StateCodec::decode_state(std::span<const std::byte> source, std::uint32_t& instrument_id,
                                      InstrumentState& state) noexcept {
-  InstrumentState entry = previous_;
-  const std::size_t size = unpack_entry(source, entry);
+  const std::size_t size = unpack_entry(source, previous_);
+  const InstrumentState& entry = previous_;
   const std::size_t lost_kinds_size = (entry.is_defined & kLostKindsFlag) != 0 ? sizeof(state.lost_user_kinds) : 0;
   if (size == 0 || source.size() < size + lost_kinds_size) return 0;
-  state = previous_ = entry;
-  instrument_id = entry.reserved[0] | std::uint32_t{entry.lost_user_kinds} << 8U;
-  state.is_defined &= ~kLostKindsFlag;
-  state.reserved = {};
+  state = entry;
+  instrument_id = entry.book_depth | std::uint32_t{entry.lost_user_kinds} << 8U;
+  state.is_defined &= 1U;
+  state.book_depth = entry.is_defined >> kBookDepthShift;
   state.lost_user_kinds = lost_kinds_size != 0 ? read_unaligned<std::uint16_t>(source, size) : 0;
   return size + lost_kinds_size;
 }

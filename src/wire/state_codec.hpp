@@ -26,9 +26,9 @@ class StateCodec {
                                          InstrumentState& state) noexcept;
 
  private:
-  // With its id in `reserved` and lost_user_kinds. No id equals the initial one, so no mask is zero, and zeros can pad
+  // With its id in book_depth and lost_user_kinds. No id equals the initial one, so no mask is zero, and zeros can pad
   // a chunk.
-  InstrumentState previous_{.reserved = {0xFF}, .lost_user_kinds = 0xFFFF};
+  InstrumentState previous_{.book_depth = 0xFF, .lost_user_kinds = 0xFFFF};
 };
 
 }  // namespace furlong

@@ -52,7 +52,7 @@ struct DataHeader {
 // kSnapshotChunk. It settles the indexes [first_instrument_id, end_instrument_id) at `position`. Of those, the entries
 // whose sequence is at least base_sequence follow, encoded by a StateCodec. A host has the others already if its own
 // table is a state of the same epoch and has reached base_sequence. Each entry is followed by a UserValue for each bit
-// of its user_kinds. Zeros fill any unused end of a chunk.
+// of its user_kinds, and by the book row of its book_depth. Zeros fill any unused end of a chunk.
 struct ChunkHeader {
   WireHeader header;
   StreamPosition position;
@@ -110,8 +110,8 @@ enum class ProbePurpose : std::uint8_t {
   kWitness,
   kLossReport,        // To a sender: this host lost loss_percent of the live updates in the last kLossReportIntervalNs.
   kCongestionReport,  // To a sender: live data that repeats updates keeps waiting in a queue.
-  kReceipt,     // To a sender: its fragment of send_time_ns has arrived through the host whose address is the nonce.
-  kStatedLoss,  // To a publisher: a handler has stated a loss at feed_sequence of the session that is the nonce.
+  kReceipt,       // To a sender: its fragment of send_time_ns has arrived through the host whose address is the nonce.
+  kSubscription,  // To a gateway: another one asks for live data for the nonce in nanoseconds, which 0 cancels.
 };
 
 inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
@@ -129,7 +129,7 @@ struct ProbeMessage {
   ProbePurpose purpose = ProbePurpose::kClock;
   std::uint8_t loss_percent = 0;
   std::array<std::uint8_t, 6> padding{};
-  std::uint64_t feed_sequence = 0;
+  std::uint64_t batch_end_number = 0;  // To a gateway, in a receipt or a subscription: lower batches would be ignored.
 };
 
 enum class StatusReason : std::uint8_t {
@@ -177,7 +177,7 @@ struct StatusMessage {
         status.origin_time_ns, status.feed_position.session_id, status.feed_position.next_sequence,
         status.feed_position.partial_update_count, status.coverage.lacks_snapshot, status.coverage.complete_from,
         status.feed_mark.feed_time_ns, status.feed_mark.next_sequence, status.feed_mark.is_trailing,
-        status.feed_mark.is_late, status.feed_mark.has_stated_loss, first.previous_epoch, first.first_sequence,
+        status.feed_mark.is_late, status.feed_mark.repeated_delay_ms, first.previous_epoch, first.first_sequence,
         second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence, fourth.previous_epoch,
         fourth.first_sequence, status.epoch_start.times.first_origin_time_ns, status.epoch_start.times.clock_shift_ns,
         status.epoch_start.feed_generation);
@@ -265,7 +265,12 @@ class DataMessage {
   return {chunk.first_instrument_id, chunk.end_instrument_id};
 }
 
-// Calls on_entry(instrument_id, entry, user_value_bytes) for each entry of a chunk. False if one is truncated.
+// Of the user values and the book row that follow `entry` in a chunk.
+[[nodiscard]] inline std::size_t get_values_size(const InstrumentState& entry) noexcept {
+  return std::popcount(entry.user_kinds) * sizeof(UserValue) + detail::get_book_row_size(entry.book_depth);
+}
+
+// Calls on_entry(instrument_id, entry, value_bytes) for each entry of a chunk. False if one is truncated.
 template <typename OnEntry>
 bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcept {
   const auto is_padding = [](std::byte byte) { return byte == std::byte{}; };
@@ -275,7 +280,7 @@ bool visit_entries(std::span<const std::byte> bytes, OnEntry&& on_entry) noexcep
   std::uint32_t relative_id = 0;
   for (bytes = get_payload(bytes); !std::ranges::all_of(bytes, is_padding);) {
     const std::size_t entry_size = codec.decode_state(bytes, relative_id, entry);
-    const std::size_t values_size = std::popcount(entry.user_kinds) * sizeof(UserValue);
+    const std::size_t values_size = get_values_size(entry);
     if (entry_size == 0 || bytes.size() < entry_size + values_size) return false;
     on_entry(first_instrument_id + relative_id, entry, bytes.subspan(entry_size, values_size));
     bytes = bytes.subspan(entry_size + values_size);

@@ -65,6 +65,11 @@ std::uint8_t get_stated_fields(const furlong::Update& update) {
       return furlong::kStatusValid;
     case UpdateKind::kTradeSummary:
       return furlong::kTradeValid | furlong::kVolumeValid;
+    case UpdateKind::kBookReset:
+      return furlong::kBookValid;
+    case UpdateKind::kBidLevel:
+    case UpdateKind::kAskLevel:
+      return 0;
     default:
       return kDefinedBit | furlong::kDefinitionValid;
   }
@@ -87,7 +92,7 @@ class Checker {
     std::vector<std::uint8_t> validity;
     for (ReaderRecord record; read_record(file, record);) {
       if (record.type == RecordType::kSnapshot || record.type == RecordType::kState) {
-        validity.assign(validity_.size(), kCompleteFields);
+        validity.assign(validity_.size(), complete_fields_);
         if (record.validity_size != 0 && !file.read(reinterpret_cast<char*>(validity.data()), validity.size())) break;
       }
       time_ns_ = convert_time(record.time_ns);
@@ -95,13 +100,22 @@ class Checker {
     }
     print_span();
     std::cout << "totals " << time_ns_ << ' ' << previous_.update_count << ' ' << fresh_count_ << ' ' << state_count_
-              << ' ' << max_fresh_age_ns_ << '\n';
+              << ' ' << max_fresh_age_ns_ << ' ' << fresh_book_count_ << '\n';
   }
 
  private:
   void check_record(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (record.type == RecordType::kContinuation) return continue_epoch(record.epoch);
     if (record.type == RecordType::kStatus) return track_status(record);
+    if (record.type == RecordType::kAddition) {  // rules.py knows its deadline.
+      std::cout << "addition " << time_ns_ << ' ' << record.latency_ns << '\n';
+      return;
+    }
+    for (std::size_t index = 0; index < kContradictionRules.size(); ++index) {
+      if (((record.contradiction_bits & ~previous_.contradiction_bits) >> index & 1U) != 0) {
+        report_violation(kContradictionRules[index], "near sequence=", record.sequence);
+      }
+    }
     if (gap_ && record.type != RecordType::kSnapshot) {
       report_violation("gap_without_snapshot", "first_sequence=", gap_->sequence);
     }
@@ -148,9 +162,10 @@ class Checker {
     for (; has_session() && next_sequence_ < end_sequence; ++next_sequence_) {
       const std::uint32_t symbol_index = model_.get_symbol_index(get_feed_sequence(next_sequence_));
       if (symbol_index % options_.stride != 0) continue;
-      const furlong::Update update = model_.make_update(session_id_, get_feed_sequence(next_sequence_));
       std::uint8_t& fields = validity_[symbol_index / options_.stride];
-      if (fields != kCompleteFields && !apply_validity(fields, update)) continue;
+      if (fields == kUnsubscribed) continue;
+      const furlong::Update update = model_.make_update(session_id_, get_feed_sequence(next_sequence_));
+      if (fields != complete_fields_ && !apply_validity(fields, update)) continue;
       if (options_.conflate) continue;
       if (next_sequence_ == record.claim_sequence) check_claimed_fields(record, fields);
       ++count;
@@ -160,6 +175,10 @@ class Checker {
       report_violation("update_count", "delivered=", record.update_count - previous_.update_count, " expected=", count);
     } else if (record.update_digest - previous_.update_digest != digest) {
       report_violation("update_content", "among the last ", count, " updates");
+    }
+    // A change has the deadline of the state, which check_sample would judge in the same way.
+    if (options_.conflate && record.type == RecordType::kSample && !boundary_sequence_) {
+      boundary_sequence_ = next_sequence_;
     }
     if (record.claim_fresh_until_ns != furlong::kNeverFreshNs) {
       check_age("delivery_age", convert_time(record.claim_fresh_until_ns), record.claim_sequence + 1);
@@ -173,7 +192,7 @@ class Checker {
     if (update.kind == UpdateKind::kDefinition && (update.flags & furlong::kRefreshFlag) == 0) {
       fields |= furlong::kStatusValid | furlong::kVolumeValid;  // A new listing has no halt and no volume.
     }
-    incomplete_count_ -= fields == kCompleteFields;
+    incomplete_count_ -= fields == complete_fields_;
     return true;
   }
 
@@ -230,8 +249,8 @@ class Checker {
       std::cout << "empty_feed_gap " << time_ns_ << '\n';
     start_span(record.sequence + 1, record.feed_next_sequence);
     boundary_sequence_ = next_sequence_;
-    for (std::uint8_t& fields : validity_) fields &= kDefinedBit;
-    incomplete_count_ = validity_.size();
+    for (std::uint8_t& fields : validity_) fields &= kDefinedBit | kUnsubscribed;
+    incomplete_count_ = validity_.size() - std::ranges::count(validity_, kUnsubscribed);
   }
 
   // A reader's own gap can span an epoch that continues the stream.
@@ -251,6 +270,10 @@ class Checker {
   void check_snapshot(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (!gap_) {
       check_position(record, record.sequence + 1);  // Without a gap, it may skip nothing.
+      if (has_session() && std::pair(record.feed_session_id, record.feed_next_sequence) !=
+                               std::pair(session_id_, get_feed_sequence(next_sequence_))) {
+        report_violation("position", "a snapshot without a gap has feed_next_sequence=", record.feed_next_sequence);
+      }
     } else if (record.update_count != gap_->update_count) {
       report_violation("gap_without_snapshot", "updates were delivered between the two");
     } else if (static_cast<GapCause>(gap_->code) == GapCause::kEpochChange
@@ -314,23 +337,38 @@ class Checker {
               << session_id_ << ' ' << feed_offset_ << '\n';
   }
 
+  [[nodiscard]] std::uint64_t hash_expected_book(std::uint32_t symbol_index, std::uint8_t fields) const {
+    if ((fields & furlong::kBookValid) == 0) return 0;
+    return hash_book(model_.get_book(session_id_, symbol_index, get_feed_sequence(next_sequence_)));
+  }
+
   // Every field that the reader calls valid must equal the complete feed's, whatever the publisher missed.
   void check_state(const ReaderRecord& record, const std::vector<std::uint8_t>& validity) {
     if (!has_session()) return;
     std::uint64_t digest = 0;
     std::uint64_t lost_count = 0;
     std::uint64_t unstated_count = 0;
+    const std::uint8_t unavailable_fields = record.code == kBooksUnavailable ? furlong::kBookValid : 0;
     incomplete_count_ = 0;
     for (std::uint32_t index = 0; index < validity.size(); ++index) {
+      if (validity[index] == kUnsubscribed) {  // Only a snapshot ends that.
+        validity_[index] = kUnsubscribed;
+        continue;
+      }
       const std::uint32_t symbol_index = index * options_.stride;
       const auto expected = model_.get_state(session_id_, symbol_index, get_feed_sequence(next_sequence_));
       const std::uint8_t fields = validity[index] & ~kDefinedBit;
       if (fields != 0) digest += mix_hash(hash_state(expected, fields), symbol_index);
-      lost_count += (expected.valid_fields & ~fields) != 0;
+      digest += hash_expected_book(symbol_index, fields);
+      lost_count += (expected.valid_fields & ~fields & ~unavailable_fields) != 0;
       unstated_count += (fields & ~(expected.valid_fields & validity_[index])) != 0;
-      incomplete_count_ += validity_[index] != kCompleteFields;
+      incomplete_count_ += validity_[index] != complete_fields_;
     }
     ++state_count_;
+    if (const std::uint64_t sequence = get_feed_sequence(next_sequence_);
+        model_.is_inside_event(model_.get_symbol_index(sequence), sequence)) {
+      std::cout << "state_inside_event " << time_ns_ << '\n';
+    }
     const bool is_snapshot = record.type == RecordType::kSnapshot;
     if (digest != record.value_digest) report_violation(is_snapshot ? "snapshot_content" : "state_content", "digest");
     if (unstated_count != 0) report_violation("valid_without_update", "instrument_count=", unstated_count);
@@ -399,13 +437,21 @@ class Checker {
       report_violation("fresh_but_invalid", "symbol_index=", record.symbol_index);
     }
     const auto expected = model_.get_state(session_id_, record.symbol_index, get_feed_sequence(next_sequence_));
-    if (hash_values(expected, record.fresh_fields) != record.value_digest) {
-      report_violation("fresh_value", "symbol_index=", record.symbol_index, " fields=", record.fresh_fields);
+    if (model_.is_inside_event(record.symbol_index, get_feed_sequence(next_sequence_))) {  // P9
+      report_violation("partial_event_fresh", "symbol_index=", record.symbol_index, " fields=", record.fresh_fields);
+    }
+    fresh_book_count_ += (record.fresh_fields & furlong::kBookValid) != 0;
+    const std::uint64_t digest =
+        hash_values(expected, record.fresh_fields) + hash_expected_book(record.symbol_index, record.fresh_fields);
+    if (digest != record.value_digest) {
+      report_violation("fresh_value", "symbol_index=", record.symbol_index, " fields=", record.fresh_fields,
+                       " expected_digest=", digest);
     }
   }
 
   const Options& options_;
   const FeedModel model_;
+  const std::uint8_t complete_fields_ = get_complete_fields(options_.workload);
   std::span<const FeedRecord> feed_records_;
   std::map<std::int64_t, std::int64_t> offsets_;
   std::map<std::string, std::uint64_t> violation_counts_;
@@ -430,6 +476,7 @@ class Checker {
   std::int64_t next_timeline_ns_ = 0;
   std::int64_t max_fresh_age_ns_ = 0;
   std::uint64_t fresh_count_ = 0;
+  std::uint64_t fresh_book_count_ = 0;
   std::uint64_t state_count_ = 0;
 };
 

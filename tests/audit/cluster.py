@@ -17,6 +17,7 @@ from furlong_scenario import hosts
 from furlong_scenario.system import SECOND_NS, get_time_ns, run_command
 
 from .plan import BOOT_ID_PATH, FEEDER_NAME, UNLISTED_ADDRESS, UNLISTED_HOST_NAME, Host, Plan
+from .sites import connect_sites
 
 START_TIMEOUT_S = EXIT_TIMEOUT_S = 30
 DRIFT_PPM = 99  # Faster or slower, so that two hosts differ by almost the default clock_drift_ppm.
@@ -61,6 +62,10 @@ class Cluster:
         hosts.run_ip_commands(["link add slow_in up type veth peer name slow_out", "link set slow_out up"])
         run_command(["tc", "qdisc", "add", "dev", "slow_in", "root", "tbf", "rate", str(self.plan.profile.rate * 50),
                      "burst", "128k", "latency", "200ms"])
+        if "sites" in self.plan.features:
+            for command in connect_sites(self.plan, self.emulated_hosts, self.binary_directory):
+                # It exits while its output has no carrier. The loop ends with the sandbox.
+                subprocess.Popen(["sh", "-c", 'while true; do "$@" 2>/dev/null; sleep 0.01; done', "sh", *command])
 
     def get_port_name(self, host_name: str) -> str:
         return self.emulated_hosts[host_name].port_name
@@ -137,36 +142,41 @@ class Cluster:
     def list_exited_processes(self) -> list[str]:
         return [name for name, process in self.processes.items() if process.poll() is not None]
 
-    def run_furlong(self, host_name: str, *arguments: str) -> subprocess.CompletedProcess:
-        command = [f"{self.binary_directory}/furlong", *arguments, f"{self.output_directory}/cluster.toml"]
-        return subprocess.run(self.wrap_command(host_name, [*command, "--host", host_name]), capture_output=True,
-                              text=True, check=False)
+    def run_furlong(self, host: Host, *arguments: str) -> subprocess.CompletedProcess:
+        """For the host's partition."""
+        command = [f"{self.binary_directory}/furlong", *arguments, f"{self.output_directory}/cluster.toml",
+                   "--host", host.name, f"--stream=audit{self.plan.get_suffix(host.partition)}"]
+        return subprocess.run(self.wrap_command(host.name, command), capture_output=True, text=True, check=False)
 
     def request_handover(self, host: Host) -> None:
         if "linked" in self.plan.features:
             self.send_signal(host.get_writer_name(), signal.SIGUSR1)
         else:
-            self.run_furlong(host.name, "handover")
+            self.run_furlong(host, "handover")
 
-    def get_publisher_roles(self) -> dict[str, str]:
-        """By host: "active", "standby", "standby, not ready" or "", as `furlong top` shows it."""
-        reports = {host.name: self.run_furlong(host.name, "top", "--once", "--interval=10ms", "--config").stdout
-                   for host in self.plan.list_hosts("publisher")}
-        matches = {name: re.search(r"\b(active|standby, not ready|standby)\b", text) for name, text in reports.items()}
-        return {name: match[0] if match else "" for name, match in matches.items()}
+    def get_publisher_role(self, host: Host) -> str:
+        """Either "active", "standby", "standby, not ready" or "", as `furlong top` shows it."""
+        report = self.run_furlong(host, "top", "--once", "--interval=10ms", "--config").stdout
+        match = re.search(r"\b(active|standby, not ready|standby)\b", report)
+        return match[0] if match else ""
+
+    def list_publisher_roles(self) -> list[dict[str, str]]:
+        """By partition, and then by host."""
+        return [{host.name: self.get_publisher_role(replace(host, partition=partition))
+                 for host in self.plan.list_hosts("publisher")} for partition in self.plan.list_partitions()]
 
     def list_stale_causes(self, host: Host) -> list[str]:
         """Those that the host's writer has logged, in order."""
         log_text = (self.output_directory / f"{host.get_writer_name()}.log").read_text()
         return re.findall(r"readers are not live.* reason=(\w+)", log_text)
 
-    def wait_for_publishers(self, timeout_ns: int) -> list[str]:
-        """Returns the active publisher's host and the standby's, or nothing if there is no such pair in time."""
+    def wait_for_publishers(self, timeout_ns: int) -> list[list[str]]:
+        """Returns each partition's active publisher's host and its standby's, or nothing after the timeout."""
         deadline_ns = get_time_ns() + timeout_ns
         while get_time_ns() < deadline_ns:
-            roles = self.get_publisher_roles()
-            if sorted(roles.values()) == ["active", "standby"]:
-                return sorted(roles, key=roles.get)
+            partition_roles = self.list_publisher_roles()
+            if all(sorted(roles.values()) == ["active", "standby"] for roles in partition_roles):
+                return [sorted(roles, key=roles.get) for roles in partition_roles]
             time.sleep(0.05)
         return []
 
@@ -184,7 +194,7 @@ class Cluster:
                           **{f"{key}_kib": int(value) for key, value in sizes}}
                 print(json.dumps(sample), file=file)
             file_names = [name for host in self.plan.hosts
-                          for _, _, names in os.walk(self.plan.get_segment_path(host).parent) for name in names]
+                          for _, _, names in os.walk(Path(self.plan.segment_directory, host.name)) for name in names]
             sample = {"name": "tmpfs", "process_id": 0, "time_ns": get_time_ns(),
                       "steal_time_ns": read_steal_time_ns(),
                       "file_count": sum(not name.endswith(".old") for name in file_names),

@@ -13,7 +13,7 @@ from .cluster import Cluster
 from .episodes import NON_LETHAL_KINDS, EpisodeRunner
 from .faults import Episode
 from .operator_faults import OperatorFaultFactory
-from .plan import FEEDER_NAME, RECORDER_NAME, Plan
+from .plan import RECORDER_NAME, Plan
 from .rules import MIN_RESOURCE_SPAN_NS, Violation, get_settle_time_ns
 
 SETTLE_MARGIN_NS = SECOND_NS // 10
@@ -42,20 +42,20 @@ class Driver:
         for name in self.cluster.list_exited_processes():
             self.report_violation("process_exit", f"{name} exit_status={self.cluster.processes[name].returncode}")
             self.cluster.start_process(name)
+        self.factory.partition = (self.factory.partition + 1) % len(self.plan.list_partitions())
         if not self.runner.find_publishers():
-            self.report_violation("publisher_roles", str(self.cluster.get_publisher_roles()))
+            self.report_violation("publisher_roles", str(self.cluster.list_publisher_roles()))
         self.cluster.record_resources()
 
     def start_cluster(self) -> None:
         self.cluster.create_hosts()
         episode = self.factory.describe_outage("start")
         episode.start_ns = get_time_ns()
-        names = [name for host in self.plan.hosts for name in host.list_process_names()]
+        names = self.plan.list_process_names()
         if self.plan.profile.has_feed_mistakes:
-            names.append(RECORDER_NAME)
             self.cluster.write_clock_file(RECORDER_NAME.split(".")[0], "wall", get_time_ns(),
                                           get_wall_clock_offset_ns())
-        for name in self.factory.random.sample([*names, FEEDER_NAME], len(names) + 1):
+        for name in self.factory.random.sample(names, len(names)):
             self.cluster.start_process(name)
         self.cluster.wait_for_interpreters()
         self.cluster.wait_for_publishers(START_TIMEOUT_NS)
@@ -84,9 +84,9 @@ class Driver:
         for phase in phases:
             for kind, allowed_kinds in phase:
                 self.finish_episode(self.runner.run_episode(kind, allowed_kinds))
-        reader_names = self.plan.list_reader_names()
+        reader_names = self.plan.list_reader_names() + self.plan.list_resumer_names()
         exits = self.factory.unexpected_exits + self.cluster.end_processes(reader_names, signal.SIGTERM)
-        exits += self.cluster.end_processes([FEEDER_NAME], signal.SIGTERM)
+        exits += self.cluster.end_processes(self.plan.list_feeder_names(), signal.SIGTERM)
         for description in exits + self.cluster.end_processes(list(self.cluster.processes), signal.SIGINT):
             self.report_violation("process_exit", description)
 

@@ -32,8 +32,7 @@ class EpisodeRunner:
         """Waits for an active publisher and a ready standby, and tells the factory which is which."""
         timeout_ns = self.profile.recovery_deadline_ns + self.profile.get_refresh_cycle_ns()
         host_names = self.cluster.wait_for_publishers(timeout_ns)
-        if host_names:
-            self.factory.active, self.factory.standby = map(self.factory.plan.find_host, host_names)
+        self.factory.set_roles(host_names or self.factory.publisher_names)
         return bool(host_names)
 
     def run_faults(self, faults: list[Fault]) -> tuple[int, int]:
@@ -60,6 +59,7 @@ class EpisodeRunner:
         if fault.episode.is_failover and fault.duration_s is None:
             fault.duration_s = 1.2 * self.profile.failover_deadline_ns / SECOND_NS  # Only the standby can meet it.
         fault.episode.start_ns, fault.episode.end_ns = self.run_faults([fault])
+        fault.episode.is_partition_fault |= bool(fault.resources) and all("+" in name for name in fault.resources)
         return fault.episode
 
     def run_overlap(self, allowed_kinds: list[str]) -> Episode:
@@ -104,7 +104,8 @@ class EpisodeRunner:
             self.restart_processes([self.factory.active.get_writer_name()], signal.SIGKILL,
                                    self.random.uniform(0, 0.2))
             self.find_publishers()
-        return Episode("repeat_failover", start_ns, get_time_ns(), ["*"], may_change_epoch=True)
+        return Episode("repeat_failover", start_ns, get_time_ns(), ["*"], may_change_epoch=True,
+                       is_partition_fault=True)
 
     def run_rolling_restart(self) -> Episode:
         """The upgrade procedure of docs/operations.md."""
@@ -115,6 +116,9 @@ class EpisodeRunner:
         return Episode("rolling_restart", start_ns, get_time_ns(), may_change_epoch=True)
 
     def run_episode(self, kind: str, allowed_kinds: list[str]) -> Episode:
+        reversed_partitions = self.factory.list_reversed_partitions()
         if kind in FAULT_KINDS:
-            return self.run_single_fault(self.factory.make_fault(kind))
-        return self.run_overlap(allowed_kinds) if kind == "overlap" else getattr(self, f"run_{kind}")()
+            episode = self.run_single_fault(self.factory.make_fault(kind))
+        else:
+            episode = self.run_overlap(allowed_kinds) if kind == "overlap" else getattr(self, f"run_{kind}")()
+        return replace(episode, partition=self.factory.partition, reversed_partitions=reversed_partitions)

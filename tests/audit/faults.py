@@ -4,15 +4,18 @@ import itertools
 import random
 import re
 import signal
+import time
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
-from furlong_scenario.system import run_command
+from furlong_scenario.system import MILLISECOND_NS, run_command
+from furlong_scenario.threads import choose_busy_thread, pause_thread
 
 from .cluster import Cluster
-from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, UNLISTED_HOST_NAME, Host
+from .plan import BASE_PORT, FEED_PORTS, FEEDER_NAME, LINK_BASE_PORT, REMOTE_SITE, UNLISTED_HOST_NAME, Host
 
-STREAM_PORTS = f"udp dport {BASE_PORT}-{BASE_PORT + 4}"
+LINK_PORTS = f"udp dport {LINK_BASE_PORT}-{LINK_BASE_PORT + 99}"
+STREAM_PORTS = f"udp dport {{ {BASE_PORT}-{BASE_PORT + 99}, {LINK_BASE_PORT}-{LINK_BASE_PORT + 99} }}"
 
 
 @dataclass
@@ -31,6 +34,19 @@ class Episode:
     conflict_ns: int = 0  # If not 0, every reader must be stale from this time until reset_ns.
     reset_ns: int = 0  # If not 0, the first `furlong reset-feed` was started at this time.
     stale_causes: dict[str, str] = field(default_factory=dict)  # By host, at the end of that conflict.
+    failed_gateway: str = ""  # Its receiver stopped, and nothing else happened.
+    partition: int = 0  # The other members describe this one.
+    is_partition_fault: bool = False  # No other partition's readers may notice it.
+    reversed_partitions: list[int] = field(default_factory=list)  # Their active publisher was on the other host.
+
+    def describe_partition(self, partition: int) -> "Episode":
+        if partition == self.partition:
+            return self
+        if self.is_partition_fault:
+            return Episode(self.description, self.start_ns, self.end_ns)
+        if partition in self.reversed_partitions and re.search(r"\bpub\d", self.description):
+            return replace(self, targets=["*", "pub0", "pub1"], may_change_epoch=True, is_failover=False)
+        return self
 
 
 @dataclass
@@ -44,7 +60,10 @@ class Fault:
 
 
 class FaultFactory:
-    """Each make_KIND method returns a fault. `active` and `standby` are the publishers' hosts before the episode."""
+    """Each make_KIND method returns a fault.
+
+    `active` and `standby` are the hosts of the publishers of `partition`, before the episode.
+    """
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
@@ -52,8 +71,31 @@ class FaultFactory:
         self.random = random.Random(self.plan.seed)
         self.table_numbers = itertools.count()
         self.receivers = [host for host in self.plan.hosts if "publisher" not in host.roles]
-        self.active, self.standby = self.plan.list_hosts("publisher")
+        self.remote_names = [host.name for host in self.plan.hosts if host.site == REMOTE_SITE]
+        self.partition = 0
+        self.set_roles([[host.name for host in self.plan.list_hosts("publisher")] for _ in self.plan.list_partitions()])
         self.unexpected_exits: list[str] = []
+
+    def set_roles(self, publisher_names: list[list[str]]) -> None:
+        """For each partition, the active publisher's host and then the standby's."""
+        self.publisher_names = publisher_names
+        self.active, self.standby = (replace(self.plan.find_host(name), partition=self.partition)
+                                     for name in publisher_names[self.partition])
+        self.feeder_name = FEEDER_NAME + self.plan.get_suffix(self.partition)
+        self.feed_ports = [port + 2 * self.partition for port in FEED_PORTS]
+
+    def list_reversed_partitions(self) -> list[int]:
+        return [partition for partition, names in enumerate(self.publisher_names) if names[0] != self.active.name]
+
+    def remove_segments(self, *hosts: Host) -> None:
+        for path in (path for host in hosts for path in self.plan.list_segment_paths(host)):
+            path.unlink(missing_ok=True)
+
+    def drop_feed(self, episode: Episode, host: Host, match: str = "") -> Fault:
+        """With partitions, only that of one partition, whose clock probes still pass."""
+        episode.is_partition_fault = True
+        ports = "udp dport {}-{}".format(*self.feed_ports) if "partitions" in self.plan.features else ""
+        return self.drop_packets(episode, f'iifname "feed" oifname "{host.name}" {ports} {match}')
 
     def stop_processes(self, episode: Episode, names: list[str], signal_number: int = signal.SIGKILL,
                        change_files: Callable[[], object] = lambda: None) -> Fault:
@@ -87,16 +129,16 @@ class FaultFactory:
 
     def wipe_host(self, episode: Episode, host: Host) -> Fault:
         """Leaves the host without a segment, or with the one that its previous wipe removed."""
-        segment_path = self.plan.get_segment_path(host)
-        old_path = segment_path.with_name("previous.old")
         restores_old_segment, kills_readers = self.random.random() < 0.6, self.random.random() < 0.4
         stop_signal = self.random.choice([signal.SIGKILL, signal.SIGTERM])  # A cleanly stopped segment is resumed.
 
         def change_files() -> None:
-            if old_path.exists() and restores_old_segment:
-                old_path.replace(segment_path)
-            else:
-                segment_path.replace(old_path)
+            for segment_path in self.plan.list_segment_paths(host):
+                old_path = segment_path.with_name(f"previous-{segment_path.stem}.old")
+                if old_path.exists() and restores_old_segment:
+                    old_path.replace(segment_path)
+                elif segment_path.exists():
+                    segment_path.replace(old_path)
         episode.wiped_hosts = [host.name]
         episode.description += f" {restores_old_segment=} {kills_readers=} {stop_signal.name}"
         # The first reader is not killed, so that its memory and descriptors show a leak.
@@ -110,7 +152,7 @@ class FaultFactory:
         def change_files() -> None:
             self.cluster.replace_clock(host.name)
             if not keeps_segment:
-                self.plan.get_segment_path(host).unlink()
+                self.remove_segments(host)
         episode.wiped_hosts = [host.name]
         episode.description += f" {keeps_segment=}"
         return self.stop_processes(episode, host.list_process_names(), change_files=change_files)
@@ -123,6 +165,11 @@ class FaultFactory:
     def choose_receiver(self) -> tuple[Episode, Host]:
         host = self.random.choice(self.receivers)
         return Episode(host.name, targets=[host.name]), host
+
+    def choose_stopped_receiver(self, is_restarted: bool) -> tuple[Episode, list[str]]:
+        episode, host = self.choose_receiver()
+        return replace(episode, restarted_host=host.name if is_restarted else "",
+                       failed_gateway=host.name if "gateway" in host.roles else ""), [host.get_writer_name()]
 
     def describe_failover(self) -> Episode:
         return Episode(self.active.name, targets=[self.active.name], may_change_epoch=True, is_failover=True,
@@ -150,16 +197,13 @@ class FaultFactory:
         return self.stop_processes(episode, episode.targets)
 
     def make_kill_receiver(self) -> Fault:
-        episode, host = self.choose_receiver()
-        return self.stop_processes(replace(episode, restarted_host=host.name), [host.get_writer_name()])
+        return self.stop_processes(*self.choose_stopped_receiver(is_restarted=True))
 
     def make_terminate_receiver(self) -> Fault:
-        episode, host = self.choose_receiver()
-        return self.stop_processes(replace(episode, restarted_host=host.name), [host.get_writer_name()], signal.SIGTERM)
+        return self.stop_processes(*self.choose_stopped_receiver(is_restarted=True), signal.SIGTERM)
 
     def make_pause_receiver(self) -> Fault:
-        episode, host = self.choose_receiver()
-        return self.signal_processes(episode, [host.get_writer_name()])
+        return self.signal_processes(*self.choose_stopped_receiver(is_restarted=False))
 
     def make_wipe_receiver(self) -> Fault:
         return self.wipe_host(*self.choose_receiver())
@@ -218,9 +262,12 @@ class FaultFactory:
         return self.drop_packets(Episode(""), match, hook="prerouting")
 
     def choose_servers(self) -> Episode:
-        hosts = [host for host in self.plan.hosts if len(host.list_daemon_names()) > 1]
-        names = [host.list_daemon_names()[1] for host in self.random.sample(hosts, self.random.randint(1, len(hosts)))]
-        return Episode(",".join(names), targets=["*"] if f"{self.active.name}.recovery" in names else [])
+        hosts = [host for host in self.plan.hosts if host.list_server_names()]
+        hosts = self.random.sample(hosts, self.random.randint(1, len(hosts)))
+        names = [host.list_server_names()[0] for host in hosts]
+        gateway_sites = [host.site for host in hosts if "gateway" in host.roles]
+        targets = self.remote_names if len(set(gateway_sites)) < len(gateway_sites) else []  # Both of one site.
+        return Episode(",".join(names), targets=["*"] if f"{self.active.name}.recovery" in names else targets)
 
     def make_kill_servers(self) -> Fault:
         episode = self.choose_servers()
@@ -243,7 +290,7 @@ class FaultFactory:
         return self.reboot_host(self.describe_failover(), self.active)
 
     def make_pause_active(self) -> Fault:
-        names = self.active.list_daemon_names()[:self.random.randint(1, 2)]
+        names = self.active.list_daemon_names() if self.random.randint(1, 2) == 2 else [self.active.get_writer_name()]
         return self.signal_processes(self.describe_failover(), names)
 
     def make_restart_active(self) -> Fault:
@@ -271,7 +318,7 @@ class FaultFactory:
                                  f"iifname {first} oifname {second}", f"iifname {second} oifname {first}")
 
     def make_cut_active_feed(self) -> Fault:
-        return self.drop_packets(self.describe_failover(), f'iifname "feed" oifname "{self.active.name}"')
+        return self.drop_feed(self.describe_failover(), self.active)
 
     def make_kill_standby(self) -> Fault:
         episode = Episode(self.standby.name, targets=[self.standby.name])
@@ -292,7 +339,7 @@ class FaultFactory:
         hosts = [self.active, self.standby]
         episode = replace(self.describe_outage(), wiped_hosts=[host.name for host in hosts])
         return self.stop_processes(episode, [name for host in hosts for name in host.list_daemon_names()],
-                                   change_files=lambda: [self.plan.get_segment_path(host).unlink() for host in hosts])
+                                   change_files=lambda: self.remove_segments(*hosts))
 
     def make_disconnect_host(self) -> Fault:
         """Its interface loses the carrier."""
@@ -305,22 +352,24 @@ class FaultFactory:
                      lambda: run_command([*command, "up"]))
 
     def make_lose_feed_line(self) -> Fault:
-        match = f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < {self.random.choice([10, 99])}"
+        match = (f"udp dport {self.random.choice(self.feed_ports)} "
+                 f"numgen random mod 100 < {self.random.choice([10, 99])}")
         fault = self.drop_packets(Episode(""), match)
         fault.resources = ["feed lines"]
         return fault
 
     def make_corrupt_feed_line(self) -> Fault:
-        rule = (f"udp dport {self.random.choice(FEED_PORTS)} numgen random mod 100 < 10 "
+        rule = (f"udp dport {self.random.choice(self.feed_ports)} numgen random mod 100 < 10 "
                 f"@th,{8 * self.random.randrange(8, 80)},8 set 0x55")
         fault = self.filter_packets(Episode(""), "bridge", {"forward": [rule]})
         fault.resources = ["feed lines"]
         return fault
 
     def make_lose_both_feed_lines(self) -> Fault:
-        """At one publisher. Readers may notice it only if that is the active one."""
+        """At one publisher. Readers may notice it only if that is the active one. With repair, they lose nothing."""
         episode, host = self.random.choice([(self.describe_outage(), self.active), (Episode(""), self.standby)])
-        return self.drop_packets(episode, f'iifname "feed" oifname "{host.name}" numgen random mod 100 < 10')
+        episode.may_lose_feed &= "repair" not in self.plan.features or "linked" in self.plan.features
+        return self.drop_feed(episode, host, "numgen random mod 100 < 10")
 
     def make_unlisted_sender(self) -> Fault:
         """A host that is not in the configuration sends a higher feed session and a higher epoch of this stream."""
@@ -329,19 +378,53 @@ class FaultFactory:
         return replace(fault, start=fault.end, end=fault.start, duration_s=1.3)
 
     def make_pause_feed(self) -> Fault:
-        return self.signal_processes(Episode("", targets=["*"]), [FEEDER_NAME])
+        return self.signal_processes(Episode("", targets=["*"]), [self.feeder_name])
 
     def make_feed_gap(self) -> Fault:
-        return Fault(self.describe_outage(), [FEEDER_NAME],
-                     lambda: self.cluster.send_signal(FEEDER_NAME, signal.SIGUSR1), duration_s=0)
+        return Fault(self.describe_outage(), [self.feeder_name],
+                     lambda: self.cluster.send_signal(self.feeder_name, signal.SIGUSR1), duration_s=0)
 
     def make_new_session(self) -> Fault:
-        return Fault(self.describe_outage(), [FEEDER_NAME],
-                     lambda: self.cluster.send_signal(FEEDER_NAME, signal.SIGUSR2), duration_s=0)
+        return Fault(self.describe_outage(), [self.feeder_name],
+                     lambda: self.cluster.send_signal(self.feeder_name, signal.SIGUSR2), duration_s=0)
+
+    def make_cut_link(self) -> Fault:
+        """Or it loses a part of its datagrams."""
+        return self.drop_packets(Episode("", targets=self.remote_names),
+                                 f"{LINK_PORTS} numgen random mod 100 <= {self.random.choice([2, 20, 99, 99])}")
+
+    def make_cut_gateway_link(self) -> Fault:
+        """Its site's other gateway takes over."""
+        host = self.random.choice(self.plan.list_hosts("gateway"))
+        return self.cut_off_host(Episode(host.name, failed_gateway=host.name), host, LINK_PORTS)
+
+    def make_kill_gateways(self) -> Fault:
+        """Both of one site, which may lose their segments."""
+        site = self.random.choice(self.plan.list_hosts("gateway")).site
+        hosts = [host for host in self.plan.list_hosts("gateway") if host.site == site]
+        wiped_hosts = [host for host in hosts if self.random.random() < 0.5]
+        wiped_names = [host.name for host in wiped_hosts]
+        episode = Episode(f"{site} {wiped_names=}", targets=[*self.remote_names, *(host.name for host in hosts)],
+                          wiped_hosts=wiped_names)
+        return self.stop_processes(episode, [name for host in hosts for name in host.list_daemon_names()],
+                                   change_files=lambda: self.remove_segments(*wiped_hosts))
+
+    def make_pause_threads(self) -> Fault:
+        """One thread at a time of the writers that have a mirror thread, for a second."""
+        names = [self.active.get_writer_name(), self.standby.get_writer_name(), "edge0.receiver"]
+
+        def pause_threads() -> None:
+            end_s = time.monotonic() + 1
+            while time.monotonic() < end_s:
+                process_id = self.cluster.processes[self.random.choice(names)].pid
+                pause_thread(process_id, choose_busy_thread(process_id, self.random),
+                             self.random.choice([1, 5, 15, 40]) * MILLISECOND_NS)
+        return Fault(Episode("", may_change_epoch=True), names, pause_threads, duration_s=0)
 
     def choose_tolerated_fault(self) -> Fault:
         """A fault in spite of which every deadline must be met."""
-        names = [host.list_daemon_names()[1] for host in self.plan.list_hosts("recovery")]
+        hosts = self.plan.list_hosts("recovery")[::2 if self.remote_names else 1]  # Each site needs a gateway.
+        names = [host.list_server_names()[0] for host in hosts]
         return self.random.choice([self.make_random_loss((1, 3)), self.make_lose_feed_line(),
                                    self.stop_processes(Episode(f"killed {names}"), names),
                                    self.signal_processes(Episode(f"paused {names}"), names)])

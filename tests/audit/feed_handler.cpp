@@ -162,7 +162,8 @@ class FeedHandler {
  private:
   static FurlongPublisher* open_publisher(const Options& options) {
     FurlongError error;
-    FurlongPublisher* publisher = furlong_publisher_open(options.config_path.c_str(), options.host.c_str(), &error);
+    FurlongPublisher* publisher = furlong_publisher_open_stream(options.config_path.c_str(), options.stream.c_str(),
+                                                                options.host.c_str(), &error);
     if (publisher == nullptr) throw std::runtime_error(error.message);
     return publisher;
   }

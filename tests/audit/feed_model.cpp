@@ -14,8 +14,25 @@ constexpr std::array kOpeningKinds{UpdateKind::kDefinition, UpdateKind::kStatus,
 constexpr std::array kRefreshKinds{UpdateKind::kDefinition, UpdateKind::kStatus, UpdateKind::kQuote,
                                    UpdateKind::kTradeSummary};
 constexpr std::uint16_t kOpeningTradeSize = 100;
+constexpr std::uint32_t kBookChangeSize = 5;  // Two removals, two insertions and one new size.
 
-std::size_t get_kind_index(UpdateKind kind) { return static_cast<std::size_t>(kind) - 1; }
+std::size_t get_kind_index(UpdateKind kind) {
+  return kind == UpdateKind::kBidLevel ? 3 : static_cast<std::size_t>(kind) - 1;
+}
+
+// The rules of docs/depth.md. The model never inserts into a full side.
+void apply_book_update(furlong::Book& book, const furlong::Update& update) {
+  if (update.kind == UpdateKind::kBookReset) book = {.depth = static_cast<std::uint16_t>(update.book_reset.depth)};
+  book.source_time_ns = update.source_time_ns;
+  if (update.kind == UpdateKind::kBookReset) return;
+  const bool is_bid = update.kind == UpdateKind::kBidLevel;
+  auto& levels = is_bid ? book.bids : book.asks;
+  std::uint16_t& count = is_bid ? book.bid_count : book.ask_count;
+  auto* end = std::remove_if(levels.begin(), levels.begin() + count,
+                             [&](const furlong::BookLevel& level) { return level.price == update.level.price; });
+  if (update.level.size != 0) *end++ = {update.level.price, update.level.size, update.level.order_count};
+  count = static_cast<std::uint16_t>(end - levels.begin());
+}
 
 std::size_t count_below(const std::vector<std::uint32_t>& offsets, std::uint64_t limit) {
   return std::lower_bound(offsets.begin(), offsets.end(), limit) - offsets.begin();
@@ -23,36 +40,51 @@ std::size_t count_below(const std::vector<std::uint32_t>& offsets, std::uint64_t
 
 }  // namespace
 
-std::string make_symbol(std::uint32_t symbol_index) {
+std::string make_symbol(char symbol_root, std::uint32_t symbol_index) {
   // Every fifth symbol has the maximum length.
-  std::string symbol = "A" + std::to_string(symbol_index);
+  std::string symbol = symbol_root + std::to_string(symbol_index);
   if (symbol_index % 5 == 0) symbol.resize(furlong::Symbol::kMaxLength, '.');
   return symbol;
 }
 
 FeedModel::FeedModel(const Workload& workload)
     : workload_(workload),
-      first_cycle_sequence_(4ULL * workload.instrument_count + 1),
+      opening_size_(kOpeningKinds.size() + (workload.book_depth != 0 ? 1 + 2 * workload.book_depth : 0)),
+      first_cycle_sequence_(opening_size_ * workload.instrument_count + 1),
       base_count_(static_cast<std::uint64_t>(workload.rate * 0.9)),
       count_per_second_(base_count_ + static_cast<std::uint64_t>(workload.burst_rate * 0.1)),
-      cycle_(std::max<std::uint64_t>(count_per_second_, 8ULL * workload.instrument_count)),
+      cycle_(std::max<std::uint64_t>(count_per_second_, 2 * opening_size_ * workload.instrument_count)),
       histories_(workload.instrument_count) {
   const std::uint32_t count = workload.instrument_count;
   const std::size_t refresh_interval = cycle_.size() / count;
-  for (std::uint32_t index = 0; index < count; ++index) symbols_.push_back(*furlong::Symbol::parse(make_symbol(index)));
+  for (std::uint32_t index = 0; index < count; ++index) {
+    symbols_.push_back(*furlong::Symbol::parse(make_symbol(workload.symbol_root, index)));
+  }
   std::mt19937_64 random(workload.seed);
   std::uniform_real_distribution<double> log_rank(0, std::log(count * 0.9));  // Zipf; a tenth is dormant.
   for (std::uint32_t offset = 0; offset < cycle_.size(); ++offset) {
-    if (offset % refresh_interval < 4 && offset / refresh_interval < count) {
-      cycle_[offset] = {static_cast<std::uint32_t>(offset / refresh_interval), kRefreshKinds[offset % refresh_interval],
-                        true, 0};
+    if (const std::size_t index = offset % refresh_interval;
+        index < opening_size_ && offset / refresh_interval < count) {
+      const auto symbol_index = static_cast<std::uint32_t>(offset / refresh_interval);
+      cycle_[offset] = index < 4
+                           ? Slot{symbol_index, kRefreshKinds[index], true, 0, 0}
+                           : Slot{symbol_index, UpdateKind::kBookReset, true, static_cast<std::uint8_t>(index - 4), 0};
       continue;
     }
     const auto symbol_index = static_cast<std::uint32_t>(std::exp(log_rank(random))) - 1;
     const std::uint64_t draw = random() % 1000;
-    const UpdateKind kind = draw < 2 ? UpdateKind::kStatus : draw < 100 ? UpdateKind::kTrade : UpdateKind::kQuote;
-    cycle_[offset] = {symbol_index, kind, false, static_cast<std::uint16_t>(1 + random() % 5000)};
     History& history = histories_[symbol_index];
+    if (workload.book_depth != 0 && draw >= 600 && offset % refresh_interval + kBookChangeSize <= refresh_interval &&
+        offset + kBookChangeSize <= cycle_.size()) {
+      for (std::uint8_t index = 0; index < kBookChangeSize; ++index) {
+        cycle_[offset + index] = {symbol_index, UpdateKind::kBidLevel, false, index, 0};
+      }
+      offset += kBookChangeSize - 1;
+      history.offsets_by_kind[get_kind_index(UpdateKind::kBidLevel)].push_back(offset);
+      continue;
+    }
+    const UpdateKind kind = draw < 2 ? UpdateKind::kStatus : draw < 100 ? UpdateKind::kTrade : UpdateKind::kQuote;
+    cycle_[offset] = {symbol_index, kind, false, 0, static_cast<std::uint16_t>(1 + random() % 5000)};
     history.offsets_by_kind[get_kind_index(kind)].push_back(offset);
     if (kind == UpdateKind::kTrade) {
       history.volume_prefix.push_back(history.volume_prefix.back() + cycle_[offset].trade_size);
@@ -69,7 +101,10 @@ std::int64_t FeedModel::get_scheduled_time_ns(std::uint64_t sequence) const noex
 
 FeedModel::Slot FeedModel::find_slot(std::uint64_t sequence) const noexcept {
   if (sequence >= first_cycle_sequence_) return cycle_[(sequence - first_cycle_sequence_) % cycle_.size()];
-  return {static_cast<std::uint32_t>((sequence - 1) / 4), kOpeningKinds[(sequence - 1) % 4], false, kOpeningTradeSize};
+  const auto symbol_index = static_cast<std::uint32_t>((sequence - 1) / opening_size_);
+  const std::uint64_t index = (sequence - 1) % opening_size_;
+  if (index < 4) return {symbol_index, kOpeningKinds[index], false, 0, kOpeningTradeSize};
+  return {symbol_index, UpdateKind::kBookReset, false, static_cast<std::uint8_t>(index - 4), 0};
 }
 
 std::uint64_t FeedModel::find_last_sequence(std::uint32_t symbol_index, UpdateKind kind,
@@ -81,13 +116,15 @@ std::uint64_t FeedModel::find_last_sequence(std::uint32_t symbol_index, UpdateKi
     if (const std::size_t count = count_below(offsets, offset); count > 0) return cycle_start + offsets[count - 1];
     if (cycle_start > first_cycle_sequence_ && !offsets.empty()) return cycle_start - cycle_.size() + offsets.back();
   }
-  const std::uint64_t opening_sequence =
-      4ULL * symbol_index + 1 + (std::find(kOpeningKinds.begin(), kOpeningKinds.end(), kind) - kOpeningKinds.begin());
+  const std::uint64_t opening_sequence =  // For a book, that of its reset.
+      opening_size_ * symbol_index + 1 +
+      (std::find(kOpeningKinds.begin(), kOpeningKinds.end(), kind) - kOpeningKinds.begin());
   return opening_sequence < next_sequence ? opening_sequence : 0;
 }
 
 std::uint64_t FeedModel::get_volume(std::uint32_t symbol_index, std::uint64_t next_sequence) const noexcept {
-  if (next_sequence <= first_cycle_sequence_) return next_sequence > 4ULL * symbol_index + 4 ? kOpeningTradeSize : 0;
+  if (next_sequence <= first_cycle_sequence_)
+    return next_sequence > opening_size_ * symbol_index + 4 ? kOpeningTradeSize : 0;
   const History& history = histories_[symbol_index];
   const std::uint64_t distance = next_sequence - first_cycle_sequence_;
   const auto& offsets = history.offsets_by_kind[get_kind_index(UpdateKind::kTrade)];
@@ -97,7 +134,7 @@ std::uint64_t FeedModel::get_volume(std::uint32_t symbol_index, std::uint64_t ne
 
 furlong::Update FeedModel::make_event(std::uint64_t session_id, std::uint64_t sequence) const noexcept {
   const Slot slot = find_slot(sequence);
-  const auto id = static_cast<std::uint32_t>((slot.symbol_index + session_id * 7919) % workload_.instrument_count);
+  const std::uint32_t id = get_instrument_id(session_id, slot.symbol_index);
   const std::int64_t time_ns = get_scheduled_time_ns(sequence);
   // Prices use all 64 bits, so that they include negative values and crossed books.
   const std::uint64_t first = mix_hash(mix_hash(workload_.seed + 1, session_id), sequence);
@@ -117,8 +154,81 @@ furlong::Update FeedModel::make_event(std::uint64_t session_id, std::uint64_t se
   }
 }
 
+std::uint64_t FeedModel::count_book_changes(std::uint32_t symbol_index, std::uint64_t next_sequence) const noexcept {
+  if (next_sequence <= first_cycle_sequence_) return 0;
+  const std::uint64_t distance = next_sequence - first_cycle_sequence_;
+  const auto& offsets = histories_[symbol_index].offsets_by_kind[get_kind_index(UpdateKind::kBidLevel)];
+  return distance / cycle_.size() * offsets.size() + count_below(offsets, distance % cycle_.size());
+}
+
+// After change_count changes, a side has the book_depth levels from that number on.
+furlong::BookLevel FeedModel::make_level(std::uint64_t session_id, std::uint32_t symbol_index, bool is_bid,
+                                         std::uint64_t level_number, std::uint64_t change_count) const noexcept {
+  const std::uint64_t first =
+      mix_hash(mix_hash(mix_hash(workload_.seed + 2, session_id), symbol_index * 2ULL + is_bid), level_number);
+  const bool is_resized = is_bid && level_number + 1 < change_count + workload_.book_depth;
+  const std::uint64_t second = mix_hash(first, is_resized);
+  // The low bits keep the prices of one side distinct.
+  return {static_cast<furlong::Price>((first & ~0xFFULL) | level_number % 32 * 2),
+          static_cast<std::uint32_t>(second) | 1U, static_cast<std::uint32_t>(second >> 32)};
+}
+
+std::int64_t FeedModel::get_book_time_ns(std::uint32_t symbol_index, std::uint64_t next_sequence) const noexcept {
+  return get_scheduled_time_ns(find_last_sequence(symbol_index, UpdateKind::kBidLevel, next_sequence));
+}
+
+furlong::Update FeedModel::make_book_update(std::uint64_t session_id, std::uint64_t sequence) const noexcept {
+  const Slot slot = find_slot(sequence);
+  const std::uint32_t id = get_instrument_id(session_id, slot.symbol_index);
+  const std::uint32_t depth = workload_.book_depth;
+  const std::uint64_t change_count = count_book_changes(slot.symbol_index, sequence);
+  const bool is_statement = slot.kind == UpdateKind::kBookReset;
+  const std::int64_t time_ns =
+      is_statement ? get_book_time_ns(slot.symbol_index, sequence + 1) : get_scheduled_time_ns(sequence);
+  const bool is_bid = slot.event_offset % 2 == 0;
+  furlong::BookLevel level{};
+  if (is_statement) {
+    level = make_level(session_id, slot.symbol_index, is_bid, change_count + (slot.event_offset - 1) / 2, change_count);
+  } else if (slot.event_offset < 2) {
+    level.price = make_level(session_id, slot.symbol_index, is_bid, change_count, change_count).price;
+  } else {
+    level = make_level(session_id, slot.symbol_index, is_bid, change_count + depth - (slot.event_offset == 4),
+                       change_count + 1);
+  }
+  furlong::Update update =
+      is_bid ? furlong::make_bid_level(id, time_ns, level) : furlong::make_ask_level(id, time_ns, level);
+  if (is_statement && slot.event_offset == 0) update = furlong::make_book_reset(id, time_ns, {depth, 2 * depth});
+  const bool is_end = slot.event_offset == (is_statement ? 2 * depth : kBookChangeSize - 1);
+  update.flags = is_end ? furlong::kEndOfEventFlag : 0;
+  if (slot.is_refresh) update.flags |= furlong::kRefreshFlag | (is_end ? 0 : furlong::kRefreshInEventFlag);
+  return update;
+}
+
+furlong::Book FeedModel::get_book(std::uint64_t session_id, std::uint32_t symbol_index,
+                                  std::uint64_t next_sequence) const noexcept {
+  const std::uint64_t change_count = count_book_changes(symbol_index, next_sequence);
+  const auto depth = static_cast<std::uint16_t>(workload_.book_depth);
+  furlong::Book book{get_book_time_ns(symbol_index, next_sequence), depth, depth, depth};
+  for (std::uint32_t index = 0; index < depth; ++index) {
+    book.bids[index] = make_level(session_id, symbol_index, true, change_count + index, change_count);
+    book.asks[index] = make_level(session_id, symbol_index, false, change_count + index, change_count);
+  }
+  if (is_inside_event(symbol_index, next_sequence)) {
+    for (std::uint64_t sequence = next_sequence - find_slot(next_sequence).event_offset; sequence < next_sequence;
+         ++sequence) {
+      apply_book_update(book, make_book_update(session_id, sequence));
+    }
+  }
+  std::ranges::sort(std::span(book.bids).first(book.bid_count), std::greater(), &furlong::BookLevel::price);
+  std::ranges::sort(std::span(book.asks).first(book.ask_count), std::less(), &furlong::BookLevel::price);
+  return book;
+}
+
 furlong::Update FeedModel::make_update(std::uint64_t session_id, std::uint64_t sequence) const noexcept {
   const Slot slot = find_slot(sequence);
+  if (slot.kind == UpdateKind::kBidLevel || slot.kind == UpdateKind::kBookReset) {
+    return make_book_update(session_id, sequence);
+  }
   if (!slot.is_refresh) return make_event(session_id, sequence);
   const bool is_summary = slot.kind == UpdateKind::kTradeSummary;
   furlong::Update update = make_event(
@@ -153,6 +263,9 @@ furlong::InstrumentState FeedModel::get_state(std::uint64_t session_id, std::uin
     state.last_trade = update.trade;
     state.trade_time_ns = update.source_time_ns;
     state.valid_fields |= furlong::kTradeValid;
+  }
+  if (workload_.book_depth != 0 && find_last_sequence(symbol_index, UpdateKind::kBidLevel, next_sequence) != 0) {
+    state.valid_fields |= furlong::kBookValid;
   }
   return state;
 }

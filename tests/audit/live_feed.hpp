@@ -23,6 +23,9 @@ namespace audit {
 
 inline constexpr std::uint8_t kRecordsType = 64;
 inline constexpr std::uint8_t kClockReplyType = 67;
+inline constexpr std::uint8_t kRepairRequestType = 68;
+inline constexpr std::uint8_t kRepairStatusType = 69;
+inline constexpr std::uint16_t kOffersRepairFlag = 1;
 // The audit's own type: the updates are the whole table as of `sequence`. Only its feed handler gets these.
 inline constexpr std::uint8_t kSnapshotType = 255;
 inline constexpr std::size_t kMaxSnapshotUpdateCount = 256;

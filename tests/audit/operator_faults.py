@@ -17,6 +17,8 @@ from .plan import FEED_PORTS, FEEDER_NAME, LARGER_MAX_INSTRUMENTS, RECORDER_NAME
 SPARE_HOST = Host("spare", "10.70.0.200", [])
 REFUSAL_TIMEOUT_S = 10
 LONG_CONFLICT_S = 12
+FEATURES_BY_KIND = {"hide_backlog": "linked", "cut_link": "sites", "cut_gateway_link": "sites",
+                    "kill_gateways": "sites", "pause_threads": "racing"}
 
 
 class OperatorFaultFactory(FaultFactory):
@@ -35,7 +37,7 @@ class OperatorFaultFactory(FaultFactory):
     def make_reload_some_daemons(self) -> Fault:
         """A host is added in the middle of the file, and only some daemons are told."""
         hosts = list(self.plan.hosts)
-        hosts.insert(self.random.randrange(len(hosts)), SPARE_HOST)
+        hosts.insert(self.random.randrange(len(hosts)), replace(SPARE_HOST, site=hosts[0].site))
         names = self.random.sample(self.plan.list_daemon_names(), 4)
         return self.reload_config(Episode(",".join(names)), replace(self.plan, hosts=hosts).format_config(), names)
 
@@ -52,7 +54,7 @@ class OperatorFaultFactory(FaultFactory):
         """One host runs for a while with a file that differs from the other hosts'."""
         text, hosts = self.plan.format_config(), self.plan.hosts
         texts = {"host_order": replace(self.plan, hosts=hosts[::-1]).format_config(),
-                 "lower_mtu": replace(self.plan, mtu=576).format_config(),
+                 "lower_mtu": replace(self.plan, mtu=576 + 32 * self.plan.profile.book_depth).format_config(),
                  "only_publisher": replace(self.plan, hosts=[self.standby, *self.receivers]).format_config(),
                  "more_instruments": f"max_instruments = {LARGER_MAX_INSTRUMENTS}\n{text}"}
         if self.plan.profile.has_feed_mistakes:  # The other checker expects every update to be published.
@@ -88,24 +90,27 @@ class OperatorFaultFactory(FaultFactory):
             self.cluster.end_processes(names, signal.SIGKILL)
             for name in names:
                 self.cluster.start_process(name)
-        return Fault(replace(episode, wiped_hosts=[host.name]), names, self.plan.get_segment_path(host).unlink,
+        return Fault(replace(episode, wiped_hosts=[host.name]), names, lambda: self.remove_segments(host),
                      restart_daemons)
 
     def make_wipe_with_copied_segment(self) -> Fault:
-        """After a clean stop, the host gets a copy of another's segment, which was written during the copying."""
+        """After a clean stop, the host gets a copy of another's segment, which was written during the copying.
+
+        It can be of another partition.
+        """
         episode, host = self.choose_host()
-        source = self.random.choice([other for other in self.plan.hosts if other != host])
-        path = self.plan.get_segment_path(host)
+        source = self.random.choice([other for other in self.plan.hosts if other.name != host.name])
+        path = self.plan.list_segment_paths(host)[self.partition]
 
         def copy_segment() -> None:
-            shutil.copy(self.plan.get_segment_path(source), path.with_suffix(".copy")).replace(path)
+            shutil.copy(self.plan.list_segment_paths(source)[0], path.with_suffix(".copy")).replace(path)
         fault = self.stop_processes(replace(episode, wiped_hosts=[host.name]), host.list_daemon_names(), signal.SIGTERM,
                                     copy_segment)
-        return replace(fault, resources=[*fault.resources, source.get_writer_name()])
+        return replace(fault, resources=[*fault.resources, *source.list_writer_names()])
 
     def make_remove_statistics(self) -> Fault:
         host = self.random.choice(self.plan.hosts)
-        directory = self.plan.get_segment_path(host).with_suffix(".statistics")
+        directory = self.plan.list_segment_paths(host)[self.partition].with_suffix(".statistics")
         return Fault(Episode(host.name), host.list_process_names(),
                      lambda: shutil.rmtree(directory, ignore_errors=True), duration_s=0)
 
@@ -137,7 +142,7 @@ class OperatorFaultFactory(FaultFactory):
         host = self.random.choice([self.active, self.standby])
         episode.reset_ns = get_time_ns()
         deadline_s = time.monotonic() + self.plan.profile.recovery_deadline_ns / SECOND_NS
-        while (result := self.cluster.run_furlong(host.name, "reset-feed")).returncode != 0:
+        while (result := self.cluster.run_furlong(host, "reset-feed")).returncode != 0:
             if time.monotonic() > deadline_s:
                 self.unexpected_exits.append(f"reset-feed on {host.name} exit_status={result.returncode}")
                 return
@@ -145,13 +150,14 @@ class OperatorFaultFactory(FaultFactory):
 
     def make_reset_healthy_feed(self) -> Fault:
         """Several times, on any host. The command may refuse."""
-        hosts = self.random.choices([self.active, self.standby, self.receivers[0]], k=self.random.randint(1, 4))
-        episode = self.describe_outage(",".join(host.name for host in hosts))
+        hosts = self.random.choices([self.active, self.standby, replace(self.receivers[0], partition=self.partition)],
+                                    k=self.random.randint(1, 4))
+        episode = replace(self.describe_outage(",".join(host.name for host in hosts)), is_partition_fault=True)
 
         def reset_hosts() -> None:
             episode.reset_ns = get_time_ns()
             for host in hosts:
-                self.cluster.run_furlong(host.name, "reset-feed")
+                self.cluster.run_furlong(host, "reset-feed")
         return Fault(episode, [], reset_hosts, duration_s=0)
 
     def start_mistake(self, kind: str) -> None:
@@ -225,12 +231,15 @@ FAULT_KINDS = [name.removeprefix("make_") for name in [*vars(FaultFactory), *var
 
 
 def is_applicable(kind: str, plan: Plan) -> bool:
-    if kind == "hide_backlog":
-        return "linked" in plan.features
+    if kind in FEATURES_BY_KIND:
+        return FEATURES_BY_KIND[kind] in plan.features
+    if kind in ("pause_recorder", "kill_recorder"):
+        return plan.has_recorder()
+    if kind == "unlisted_sender" and {"partitions", "sites"} & set(plan.features):
+        return False
     if kind == "send_differing_lines" and ("mirror" not in plan.features or "linked" in plan.features):
         return False
-    if kind in (*FEED_MISTAKE_KINDS, "pause_recorder", "kill_recorder", "prolong_conflict", "restart_in_conflict",
-                "kill_active_with_late_standby"):
+    if kind in (*FEED_MISTAKE_KINDS, "prolong_conflict", "restart_in_conflict", "kill_active_with_late_standby"):
         return plan.profile.has_feed_mistakes
     # A linked feed handler, not the library, filters the feed's senders.
     return kind != ("unlisted_sender" if "linked" in plan.features else "use_wall_clock")

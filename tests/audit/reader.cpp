@@ -1,25 +1,29 @@
-// A strategy that records what a Subscriber tells it. It knows nothing of the feed, and judges nothing.
+// A strategy that records what a Subscriber tells it, in one file for each partition.
 
 #include <furlong/subscriber.hpp>
 
+#include <chrono>
 #include <csignal>
-#include <fstream>
+#include <functional>
 #include <optional>
 #include <random>
+#include <set>
 
 #include "commands.hpp"
-#include "records.hpp"
+#include "instrument_index.hpp"
+#include "partition_record.hpp"
 
 namespace audit {
 namespace {
 
 constexpr std::int64_t kStateIntervalNs = 2 * furlong::kSecondNs;
 constexpr std::int64_t kFlushIntervalNs = 50 * furlong::kMillisecondNs;
+constexpr std::int64_t kSubscriptionChangeIntervalNs = 100 * furlong::kMillisecondNs;
 constexpr std::int64_t kSlowCallbackNs = 20 * furlong::kMicrosecondNs;
-// In updates. A callback may query the subscriber, whose state then includes the update, and it may throw.
-constexpr std::uint64_t kCallbackQueryInterval = 16'381;
-constexpr std::uint64_t kCallbackExceptionInterval = 100'003;
-constexpr std::uint64_t kLatencyInterval = 61;
+constexpr std::uint64_t kCallbackExceptionInterval = 100'003;  // In updates.
+// A changing subscription has and lacks a partition for this long each, on the wall clock. The first exceeds the 5 s
+// after which a host leaves a partition.
+constexpr std::array kPartitionPeriods{std::chrono::milliseconds(7000), std::chrono::milliseconds(900)};
 
 struct CallbackException : std::exception {};
 
@@ -32,10 +36,13 @@ furlong::SubscriberOptions make_subscriber_options(const Options& options) {
       .directory = options.directory,
       .replay_until_lapped = options.replay_until_lapped,
       .wait_strategy = options.is_sleeping ? furlong::WaitStrategy::kSleep : furlong::WaitStrategy::kSpin,
+      .starts_empty = options.changes_subscription,
       .conflate = options.conflate};
   if (options.stride == 1) return result;
-  for (std::uint32_t index = 0; index < options.workload.instrument_count; index += options.stride) {
-    result.symbols.push_back(make_symbol(index));
+  for (const char root : options.symbol_roots) {
+    for (std::uint32_t index = 0; index < options.workload.instrument_count; index += options.stride) {
+      result.symbols.push_back(make_symbol(root, index));
+    }
   }
   return result;
 }
@@ -45,256 +52,227 @@ class Reader {
   explicit Reader(const Options& options)
       : options_(options),
         subscriber_(make_subscriber_options(options)),
-        validity_(count_subscribed(options.workload, options.stride)),
-        copies_(validity_.size()) {
-    file_.exceptions(std::ios::failbit | std::ios::badbit);
-    file_.open(options.record_path, std::ios::binary);
+        instruments_(options, subscriber_),
+        partitions_(options.symbol_roots.size()),
+        random_(furlong::get_time_ns()) {
+    for (std::uint32_t index = 0; index < partitions_.size() && !options.changes_subscription; ++index) {
+      open_record(index);
+    }
+    if (options.changes_subscription) change_subscription(0);
   }
 
   void run_until_stopped() {
     std::int64_t next_state_ns = 0;
     std::int64_t next_flush_ns = 0;
+    std::int64_t next_change_ns = 0;
     while (is_stopping == 0) {
       subscriber_.wait(options_.max_age_ns / 10);
-      take_sample();  // Before the poll too: after a pause, the old state must not be fresh.
-      try {
-        subscriber_.poll(*this);
-      } catch (const CallbackException&) {
-        continue;
+      take_samples();  // Before the poll too: after a pause, the old state must not be fresh.
+      poll_despite_exceptions();
+      visit_records(&PartitionRecord::record_deadline);
+      take_samples();
+      check_combined_status();
+      if (addition_ && is_subscription_complete(addition_->partition)) finish_addition();
+      const std::int64_t now_ns = furlong::get_time_ns();
+      if (now_ns >= next_state_ns) {
+        visit_records(&PartitionRecord::write_current_state);
+        next_state_ns = now_ns + kStateIntervalNs;
       }
-      record_deadline();
-      take_sample();
-      if (sample_.time_ns >= next_state_ns) {
-        write_current_state();
-        next_state_ns = sample_.time_ns + kStateIntervalNs;
+      if (now_ns >= next_flush_ns) {
+        visit_records(&PartitionRecord::flush_file);
+        next_flush_ns = now_ns + kFlushIntervalNs;
       }
-      if (sample_.time_ns >= next_flush_ns) {
-        file_.flush();
-        next_flush_ns = sample_.time_ns + kFlushIntervalNs;
+      // One addition at a time, so that has_pending_additions is of one partition.
+      if (options_.changes_subscription && now_ns >= next_change_ns && !addition_) {
+        change_subscription(random_() % partitions_.size());
+        next_change_ns = now_ns + kSubscriptionChangeIntervalNs;
       }
     }
-    write_current_state();
+    finish_addition();
+    visit_records(&PartitionRecord::write_current_state);
   }
 
   void on_update(const furlong::Update& update, const furlong::Delivery& delivery) {
-    record_deadline();
-    note_continuation(delivery.epoch);
-    if (delivery.epoch != epoch_ || delivery.sequence <= sequence_) ++totals_.disorder_count;
-    sequence_ = delivery.sequence;
-    ++totals_.update_count;
-    totals_.update_digest += hash_update(update, delivery.sequence, get_symbol_index(delivery.instrument));
-    if (delivery.fresh_until_ns != furlong::kNeverFreshNs && (update.flags & furlong::kRefreshFlag) == 0 &&
-        delivery.fresh_until_ns - update.source_time_ns > claim_margin_ns_) {
-      claim_margin_ns_ = delivery.fresh_until_ns - update.source_time_ns;
-      totals_.claim_sequence = delivery.sequence;
-      totals_.claim_fresh_until_ns = delivery.fresh_until_ns;
-    }
-    update_copy(copies_.at(delivery.instrument.index), update);
-    if (totals_.update_count % kLatencyInterval == 0 && delivery.fresh_until_ns != furlong::kNeverFreshNs) {
-      totals_.latency_ns = furlong::get_time_ns() - delivery.fresh_until_ns + options_.max_age_ns;
-    }
-    delay_if_slow();
-    if (totals_.update_count % kCallbackQueryInterval == 0) {
-      if (subscriber_.get_sequence() < delivery.sequence) ++totals_.disorder_count;
-      next_sample_ns_ = 0;
-      take_sample(delivery.instrument);
-    }
-    if (totals_.update_count % kCallbackExceptionInterval == 0) throw CallbackException();
+    get_record(delivery.partition).add_update(update, delivery);
+    is_inside_event_ = !delivery.is_event_end;
+    finish_callback();
   }
-
-  // The checker compares the queries with the feed, so a change has only to agree with the queries.
   void on_change(const furlong::InstrumentState& state, const furlong::Change& change) {
-    record_deadline();
-    const furlong::InstrumentState queried = subscriber_.get_last_state(change.instrument);
-    totals_.update_digest += hash_state(state, state.valid_fields) - hash_state(queried, queried.valid_fields);
-    if (change.sequence > subscriber_.get_sequence()) ++totals_.disorder_count;
-    if (change.fresh_until_ns > totals_.claim_fresh_until_ns) {
-      totals_.claim_sequence = subscriber_.get_sequence();
-      totals_.claim_fresh_until_ns = change.fresh_until_ns;
-    }
-    copies_.at(change.instrument.index) = state;
-    delay_if_slow();
-    if (++totals_.update_count % kCallbackQueryInterval == 0) take_sample(change.instrument);
-    if (totals_.update_count % kCallbackExceptionInterval == 0) throw CallbackException();
+    get_record(change.partition).add_change(state, change);
+    finish_callback();
   }
-
-  void on_gap(const furlong::Gap& gap) {
-    record_deadline();
-    if (gap.is_part_of_snapshot()) return;  // The snapshot has the validity of each field.
-    note_continuation(gap.epoch);
-    ReaderRecord record = make_record(RecordType::kGap, gap.epoch, gap.first_sequence);
-    query_fresh_values(record);
-    record.code = static_cast<std::uint64_t>(gap.cause);
-    record.last_sequence = gap.last_sequence;
-    record.feed_first_missing_sequence = gap.feed_gap.first_missing_sequence;
-    record.feed_next_sequence = gap.feed_gap.next_sequence;
-    write_event(record);
+  void on_gap(const furlong::Gap& gap) { get_record(gap.partition).add_gap(gap); }
+  void on_snapshot(const furlong::Snapshot& snapshot) { get_record(snapshot.partition).add_snapshot(snapshot); }
+  void on_partition_status(std::uint32_t partition, furlong::Status status) {
+    if (partitions_.size() > 1) get_record(partition).add_status(status);
   }
-
-  void on_snapshot(const furlong::Snapshot& snapshot) {
-    record_deadline();
-    epoch_ = snapshot.epoch;
-    sequence_ = snapshot.sequence;
-    for (const furlong::InstrumentHandle handle : snapshot.changed_instruments) {
-      copies_.at(handle.index) = subscriber_.get_last_state(handle);
-    }
-    ReaderRecord record = make_record(RecordType::kSnapshot, snapshot.epoch, snapshot.sequence);
-    record.feed_session_id = snapshot.feed_position.session_id;
-    record.feed_next_sequence = snapshot.feed_position.next_sequence;
-    write_state(record);
-    take_sample();
-  }
-
   void on_status(furlong::Status status) {
-    ReaderRecord record{.type = RecordType::kStatus, .time_ns = furlong::get_time_ns()};
-    record.code = static_cast<std::uint64_t>(status);
-    record.claim_fresh_until_ns = std::exchange(fresh_until_ns_, furlong::kNeverFreshNs);
-    write_event(record);
+    reported_status_ = status;
+    if (partitions_.size() == 1) get_record(0).add_status(status);
   }
 
  private:
-  void record_deadline() { fresh_until_ns_ = std::max(fresh_until_ns_, subscriber_.get_fresh_until_ns()); }
+  // Passes the updates of a span on singly. It throws only after the last, because the next poll starts after a span.
+  struct SpanHandler {
+    Reader& reader;
 
-  static void delay_if_slow() {
-    if (is_slow == 0) return;
-    for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
+    void on_updates(const furlong::UpdateSpan& span) {
+      for (const furlong::DeliveredUpdate& entry : span.updates) {
+        // Queries see the span's last event, so only its last update may take a sample.
+        const bool is_event_end = entry.is_event_end && &entry == &span.updates.back();
+        reader.get_record(span.partition)
+            .add_update(entry.update,
+                        {span.epoch, entry.sequence, entry.instrument, span.fresh_until_ns, span.clock, is_event_end});
+      }
+      reader.is_inside_event_ = !span.updates.back().is_event_end;
+      reader.finish_callback();
+    }
+    void on_gap(const furlong::Gap& gap) { reader.on_gap(gap); }
+    void on_snapshot(const furlong::Snapshot& snapshot) { reader.on_snapshot(snapshot); }
+    void on_partition_status(std::uint32_t partition, furlong::Status status) {
+      reader.on_partition_status(partition, status);
+    }
+    void on_status(furlong::Status status) { reader.on_status(status); }
+  };
+  struct Partition {
+    std::optional<PartitionRecord> record;  // Empty while it is not subscribed.
+    std::uint32_t record_count = 0;
+    std::set<std::string> symbols;  // These two only with changes_subscription.
+    std::set<std::string> prefixes;
+  };
+  struct Addition {
+    std::uint32_t partition;
+    std::int64_t start_ns;
+  };
+
+  // Throws for a partition that is not subscribed.
+  PartitionRecord& get_record(std::uint32_t partition) { return partitions_.at(partition).record.value(); }
+
+  template <typename Function>
+  void visit_records(Function function) {
+    for (Partition& partition : partitions_) {
+      if (partition.record) std::invoke(function, *partition.record);
     }
   }
 
-  static void update_copy(furlong::InstrumentState& copy, const furlong::Update& update) {
-    if (update.kind == furlong::UpdateKind::kQuote) {
-      copy.quote = update.quote;
-    } else if (update.kind == furlong::UpdateKind::kTrade) {
-      copy.last_trade = update.trade;
-      copy.volume += update.trade.size;
-    } else if (update.kind == furlong::UpdateKind::kStatus) {
-      copy.status = update.status;
-    } else if (update.kind == furlong::UpdateKind::kTradeSummary) {
-      copy.last_trade = update.trade_summary.last_trade;
-      copy.volume = update.trade_summary.volume;
+  void open_record(std::uint32_t index) {
+    const std::string suffix = '+' + std::to_string(index) + '-' + std::to_string(partitions_[index].record_count++);
+    partitions_[index].record.emplace(options_, subscriber_, instruments_, index,
+                                      options_.record_path + (partitions_.size() > 1 ? suffix : ""));
+  }
+
+  void take_samples() {
+    visit_records([](PartitionRecord& record) { record.take_sample(); });
+  }
+
+  void poll_despite_exceptions() {
+    for (;;) {
+      try {
+        options_.takes_spans ? subscriber_.poll(SpanHandler{*this}) : subscriber_.poll(*this);
+        return;
+      } catch (const CallbackException&) {
+        if (!is_inside_event_) take_samples();  // Inside one, the state is ahead of the digest.
+      }
     }
   }
 
-  // A higher epoch without a snapshot continues the numbering, so every later check also covers the change.
-  void note_continuation(const furlong::Epoch& epoch) {
-    if (epoch <= epoch_) return;
-    epoch_ = epoch;
-    write_event({.type = RecordType::kContinuation, .time_ns = furlong::get_time_ns(), .epoch = epoch});
-  }
-
-  // A handle denotes one symbol for the subscriber's lifetime, so its symbol is looked up only once.
-  std::uint32_t get_symbol_index(furlong::InstrumentHandle handle) {
-    if (options_.stride > 1) return handle.index * options_.stride;
-    while (symbol_indexes_.size() <= handle.index) {
-      const std::string symbol(subscriber_.get_symbol({static_cast<std::uint32_t>(symbol_indexes_.size())}));
-      symbol_indexes_.push_back(std::stoul(symbol.substr(1)));
+  void finish_callback() {
+    if (is_slow != 0) {
+      for (const std::int64_t end_ns = furlong::get_time_ns() + kSlowCallbackNs; furlong::get_time_ns() < end_ns;) {
+      }
     }
-    return symbol_indexes_[handle.index];
+    if (++callback_count_ % kCallbackExceptionInterval == 0) throw CallbackException();
   }
 
-  [[nodiscard]] ReaderRecord make_record(RecordType type, furlong::Epoch epoch, std::uint64_t sequence) const {
-    ReaderRecord record = totals_;
-    record.type = type;
-    record.time_ns = furlong::get_time_ns();
-    record.epoch = epoch;
-    record.sequence = sequence;
-    return record;
+  // A partition counts from its first snapshot. Without a poll, one that is not live stays so.
+  void check_combined_status() {
+    if (partitions_.size() == 1) return;
+    visit_records([&](PartitionRecord& record) {
+      if (!record.has_snapshot()) return;
+      if (record.get_state().status != furlong::Status::kLive && subscriber_.get_status() == furlong::Status::kLive) {
+        record.add_contradiction(Contradiction::kCombinedStatus);
+      }
+      if (record.get_reported_status() != furlong::Status::kLive && reported_status_ == furlong::Status::kLive) {
+        record.add_contradiction(Contradiction::kCombinedCallback);
+      }
+    });
   }
 
-  void query_fresh_values(ReaderRecord& record, std::optional<furlong::InstrumentHandle> instrument = {}) {
-    const std::uint32_t count = subscriber_.get_instrument_count();
-    if (count == 0) return;
-    // Half of the queries are for the first handles, which are the most active symbols of a subscription.
-    const furlong::InstrumentHandle handle = instrument.value_or(furlong::InstrumentHandle{
-        static_cast<std::uint32_t>(random_() % (random_() % 2 == 0 ? count : std::min(count, 16U)))});
-    furlong::InstrumentState values;
-    const auto store_value = [&](const auto& result, auto& value, std::uint8_t field) {
-      if (!result) return;
-      value = *result;
-      record.fresh_fields |= field;
+  [[nodiscard]] bool is_subscription_complete(std::uint32_t partition) {
+    return get_record(partition).has_snapshot() && !subscriber_.has_pending_additions();
+  }
+
+  void finish_addition() {
+    if (addition_) get_record(addition_->partition).add_addition(furlong::get_time_ns() - addition_->start_ns);
+    addition_.reset();
+  }
+
+  [[nodiscard]] static bool is_partition_due(std::uint32_t index) {
+    const auto period = kPartitionPeriods[(index + 1) % kPartitionPeriods.size()];
+    return index == 0 || std::chrono::system_clock::now().time_since_epoch() / period % 2 == 0;
+  }
+
+  // Adds or removes the partition, or one of its symbols or prefixes. Symbol 0 stays as long as the partition does.
+  void change_subscription(std::uint32_t index) {
+    Partition& partition = partitions_[index];
+    const char root = options_.symbol_roots[index];
+    std::set<std::string> symbols = partition.symbols;
+    std::set<std::string> prefixes = partition.prefixes;
+    const auto toggle_text = [](std::set<std::string>& texts, const std::string& text) {
+      if (texts.erase(text) == 0) texts.insert(text);
     };
-    store_value(subscriber_.get_fresh_quote(handle), values.quote, furlong::kQuoteValid);
-    store_value(subscriber_.get_fresh_trade(handle), values.last_trade, furlong::kTradeValid);
-    store_value(subscriber_.get_fresh_volume(handle), values.volume, furlong::kVolumeValid);
-    store_value(subscriber_.get_fresh_trading_status(handle), values.status, furlong::kStatusValid);
-    record.symbol_index = get_symbol_index(handle);
-    record.value_digest = hash_values(values, record.fresh_fields);
-  }
-
-  // Writes one sample for each max_age, and those on both sides of a status change: the last live one is the oldest.
-  void take_sample(std::optional<furlong::InstrumentHandle> instrument = {}) {
-    note_continuation(subscriber_.get_epoch());
-    ReaderRecord record = make_record(RecordType::kSample, subscriber_.get_epoch(), subscriber_.get_sequence());
-    record.code = static_cast<std::uint64_t>(subscriber_.get_status());
-    query_fresh_values(record, instrument);
-    const bool is_contradictory = record.code != 0 && record.fresh_fields != 0;
-    if (record.code != sample_.code || is_contradictory || record.time_ns >= next_sample_ns_) {
-      if (record.code != sample_.code) write_pending_sample();
-      write_record(record);
-      next_sample_ns_ = record.time_ns + options_.max_age_ns;
+    if (!is_partition_due(index)) {
+      if (!partition.record) return;
+      symbols.clear();
+      prefixes.clear();
+    } else if (!partition.record) {
+      open_record(index);
+      symbols.insert(make_symbol(root, 0));
+      prefixes.insert({root, '2'});
+    } else if (random_() % 2 == 0) {
+      toggle_text(symbols, make_symbol(root, 1 + random_() % 30));
     } else {
-      is_sample_pending_ = true;
+      toggle_text(prefixes, root + std::to_string(1 + random_() % 12));
     }
-    sample_ = record;
-  }
-
-  void write_current_state() {
-    note_continuation(subscriber_.get_epoch());
-    write_state(make_record(RecordType::kState, subscriber_.get_epoch(), subscriber_.get_sequence()));
-  }
-
-  void write_state(ReaderRecord record) {
-    std::fill(validity_.begin(), validity_.end(), 0);
-    for (std::uint32_t index = 0; index < subscriber_.get_instrument_count(); ++index) {
-      const furlong::InstrumentState state = subscriber_.get_last_state({index});
-      const std::uint32_t symbol_index = get_symbol_index({index});
-      validity_.at(symbol_index / options_.stride) = state.valid_fields | (state.is_defined != 0 ? kDefinedBit : 0);
-      if (state.valid_fields == 0) continue;
-      record.value_digest += mix_hash(hash_state(state, state.valid_fields), symbol_index);
-      record.unreported_change_count +=
-          hash_values(state, state.valid_fields) != hash_values(copies_.at(index), state.valid_fields);
+    std::vector<bool> is_selected(options_.workload.instrument_count);
+    for (std::uint32_t symbol_index = 0; symbol_index < is_selected.size(); ++symbol_index) {
+      const std::string symbol = make_symbol(root, symbol_index);
+      is_selected[symbol_index] =
+          symbols.contains(symbol) || prefixes.contains(symbol.substr(0, 2)) || prefixes.contains(symbol.substr(0, 3));
     }
-    record.unreported_change_count -=
-        std::min<std::uint64_t>(record.unreported_change_count, subscriber_.get_pending_change_count());
-    if (std::ranges::count(validity_, kCompleteFields) != std::ssize(validity_))
-      record.validity_size = validity_.size();
-    write_event(record);
-    file_.write(reinterpret_cast<const char*>(validity_.data()), record.validity_size);
+    PartitionRecord& record = get_record(index);
+    record.select_symbols(std::move(is_selected));
+    apply_difference(partition.symbols, symbols, &furlong::Subscriber::subscribe, &furlong::Subscriber::unsubscribe);
+    apply_difference(partition.prefixes, prefixes, &furlong::Subscriber::subscribe_prefix,
+                     &furlong::Subscriber::unsubscribe_prefix);
+    record.check_removed_symbols();
+    if (symbols.empty()) {
+      partition.record.reset();
+    } else if (!is_subscription_complete(index)) {
+      addition_ = {index, furlong::get_time_ns()};
+    }
   }
 
-  void write_pending_sample() {
-    if (is_sample_pending_) file_.write(reinterpret_cast<const char*>(&sample_), sizeof sample_);
-    is_sample_pending_ = false;
-  }
-
-  void write_event(const ReaderRecord& record) {
-    write_pending_sample();
-    write_record(record);
-  }
-
-  void write_record(const ReaderRecord& record) {
-    file_.write(reinterpret_cast<const char*>(&record), sizeof record);
-    is_sample_pending_ = false;
-    if (record.type >= RecordType::kStatus) return;
-    totals_.claim_fresh_until_ns = furlong::kNeverFreshNs;
-    claim_margin_ns_ = furlong::kNeverFreshNs;
+  template <typename Add, typename Remove>
+  void apply_difference(std::set<std::string>& current, const std::set<std::string>& expected, Add add, Remove remove) {
+    for (const std::string& text : expected) {
+      if (!current.contains(text)) std::invoke(add, subscriber_, text);
+    }
+    for (const std::string& text : current) {
+      if (!expected.contains(text)) std::invoke(remove, subscriber_, text);
+    }
+    current = expected;
   }
 
   const Options& options_;
   furlong::Subscriber subscriber_;
-  std::ofstream file_;
+  InstrumentIndex instruments_;
+  std::vector<Partition> partitions_;
   std::minstd_rand random_;
-  std::vector<std::uint8_t> validity_;
-  std::vector<furlong::InstrumentState> copies_;  // By handle.
-  std::vector<std::uint32_t> symbol_indexes_;     // By handle.
-  furlong::Epoch epoch_;
-  std::uint64_t sequence_ = 0;
-  ReaderRecord totals_;
-  std::int64_t claim_margin_ns_ = furlong::kNeverFreshNs;
-  std::int64_t fresh_until_ns_ = furlong::kNeverFreshNs;  // The latest deadline since the last status.
-  ReaderRecord sample_;
-  bool is_sample_pending_ = false;
-  std::int64_t next_sample_ns_ = 0;
+  std::optional<Addition> addition_;  // The pending one.
+  furlong::Status reported_status_ = furlong::Status::kStale;
+  std::uint64_t callback_count_ = 0;
+  bool is_inside_event_ = false;
 };
 
 }  // namespace

@@ -20,11 +20,21 @@ struct FeedRecord {
   std::int64_t time_ns;
 };
 
-enum class RecordType : std::uint64_t { kSample = 1, kGap, kSnapshot, kState, kStatus, kContinuation };
+enum class RecordType : std::uint64_t { kSample = 1, kGap, kSnapshot, kState, kStatus, kContinuation, kAddition };
 
-// One byte for each subscribed symbol: its valid_fields, and kDefinedBit.
-inline constexpr std::uint8_t kDefinedBit = 32;
-inline constexpr std::uint8_t kCompleteFields = 63;
+// One byte for each symbol of the reader's stride: its valid_fields and kDefinedBit, or kUnsubscribed.
+inline constexpr std::uint8_t kDefinedBit = 64;
+inline constexpr std::uint8_t kUnsubscribed = 128;
+inline constexpr std::uint64_t kBooksUnavailable = 1;  // As the code of a state, whose books then count as invalid.
+
+[[nodiscard]] inline std::uint8_t get_complete_fields(const Workload& workload) noexcept {
+  return kDefinedBit | 31 | (workload.book_depth != 0 ? furlong::kBookValid : 0);
+}
+
+// Two answers of one subscriber that cannot both be true. Each is a bit index, and kContradictionRules has its rule.
+enum class Contradiction : std::uint8_t { kCombinedStatus, kCombinedCallback, kWrongPartition, kStateAfterRemoval };
+inline constexpr std::array kContradictionRules{"combined_status", "combined_status_callback", "wrong_partition",
+                                                "state_after_removal"};
 
 // test_audit.py has the same layout. A snapshot or state is followed by validity_size bytes; 0 means all complete.
 struct ReaderRecord {
@@ -49,7 +59,8 @@ struct ReaderRecord {
   std::uint64_t feed_next_sequence = 0;
   // Symbols whose state differs from a copy that the reader maintains from updates and changed_instruments alone.
   std::uint64_t unreported_change_count = 0;
-  std::int64_t latency_ns = 0;  // From the origin time to the callback, of a recent update.
+  std::int64_t latency_ns = 0;  // From the origin time to the callback, of a recent update. Or an addition's time.
+  std::uint64_t contradiction_bits = 0;  // Accumulated.
   std::uint64_t validity_size = 0;
 };
 
@@ -73,6 +84,16 @@ struct ReaderRecord {
             state.quote.ask_size);
   add_words(furlong::kTradeValid, state.last_trade.price, state.last_trade.size);
   add_words(furlong::kVolumeValid, state.volume);
+  return hash;
+}
+
+[[nodiscard]] inline std::uint64_t hash_book(const furlong::Book& book) noexcept {
+  std::uint64_t hash = mix_hash(mix_hash(book.depth, book.source_time_ns), book.bid_count);
+  for (const auto side : {book.get_bids(), book.get_asks()}) {
+    for (const furlong::BookLevel& level : side) {
+      hash = mix_hash(mix_hash(mix_hash(hash, level.price), level.size), level.order_count);
+    }
+  }
   return hash;
 }
 

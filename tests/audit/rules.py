@@ -5,22 +5,24 @@ import json
 import os
 import statistics
 import subprocess
-from collections import Counter, defaultdict
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
 
 from furlong_scenario.system import MILLISECOND_NS, SECOND_NS
 
-from .faults import Episode
-from .plan import LARGER_MAX_INSTRUMENTS, RECORDER_NAME, Plan, Profile
+from .faults import Episode, FaultFactory
+from .findings import Event, Findings, Span, Violation
+from .plan import LARGER_MAX_INSTRUMENTS, RECORDER_NAME, RESUMER_NAME, RING_SLOTS, Plan, Profile
+from .replay_rules import check_replay, parse_events
 
 MAX_LATENCY_RATIO = 1.05
 MIN_LATENCY_SAMPLE_COUNT, MIN_LATENCY_RATIO_COUNT = 10, 30  # A median of fewer is noise.
 MAX_FAULT_DELAY_NS = 1500 * MILLISECOND_NS  # From finding the active publisher to the start of the next fault.
 REORDER_WINDOW_UPDATES = 524_288  # The default.
 MAX_START_DURATION_NS = 500 * MILLISECOND_NS  # Of a daemon that keeps its segment.
+MAX_RECORDER_DOWNTIME_S = 4
 MIN_RESOURCE_SPAN_NS = 300 * SECOND_NS
 # What a sustained value in the last third of a process's life may exceed the earlier maximum by.
 RESOURCE_TOLERANCES = {"descriptor_count": 0, "VmSize_kib": 2048, "RssAnon_kib": 2048, "file_count": 0}
@@ -32,73 +34,11 @@ ISOLATION_LIMITS = {"reader": {"writable_segment_count": 0, "thread_count": 1, "
                     "recovery": {"writable_segment_count": 0}, "tmpfs": {"world_accessible_count": 0}}
 
 
-class Violation(NamedTuple):
-    time_ns: int
-    rule: str
-    subject: str
-    detail: str
-
-
-class Event(NamedTuple):
-    """`kind` is live, snapshot or state, with the count of incomplete instruments; or blind, or a gap's cause."""
-    time_ns: int
-    kind: str
-    epoch: tuple[int, ...] = ()
-    invalid_count: int = 0
-    latency_ns: int = 0
-
-
-class Span(NamedTuple):
-    """A reader took the sequences from first_sequence to end_sequence as this part of this feed session."""
-    first_sequence: int
-    end_sequence: int
-    session_id: int
-    feed_offset: int
-    time_ns: int
-
-
-@dataclass
-class Findings:
-    violations: list[Violation] = field(default_factory=list)
-    timelines: dict[str, list[Event]] = field(default_factory=lambda: defaultdict(list))  # By reader.
-    spans: dict[str, list[Span]] = field(default_factory=lambda: defaultdict(list))  # By epoch.
-    position_decreases: list[Violation] = field(default_factory=list)  # Only a reset permits one.
-    empty_feed_gaps: list[Violation] = field(default_factory=list)  # Only a refused call permits one.
-    counts: Counter = field(default_factory=Counter)
-    maxima_ns: dict[str, int] = field(default_factory=dict)
-    latency_ratios: list[float] = field(default_factory=list)
-    steal_fractions: dict[int, float] = field(default_factory=dict)  # By episode index. They excuse nothing.
-
-    def add_maximum(self, key: str, value_ns: int) -> None:
-        self.maxima_ns[key] = max(value_ns, self.maxima_ns.get(key, value_ns))
-
-    def add_checker_output(self, reader_name: str, output: str) -> None:
-        for line in output.splitlines():
-            kind, time_text, *words = line.split()
-            time_ns = int(time_text)
-            self.counts[f"gap_{words[0]}" if kind == "gap" else kind] += 1
-            if kind == "violation":
-                self.violations.append(Violation(time_ns, words[0], reader_name, " ".join(words[1:])))
-            elif kind in ("live", "snapshot", "state"):
-                epoch = tuple(map(int, words[0].split(":")))
-                self.timelines[reader_name].append(Event(time_ns, kind, epoch, *map(int, words[1:])))
-            elif kind in ("blind", "gap"):
-                self.timelines[reader_name].append(Event(time_ns, words[0] if words else kind))
-            elif kind == "position_decrease":
-                self.position_decreases.append(Violation(time_ns, "position_regressed", reader_name, " ".join(words)))
-            elif kind == "empty_feed_gap":
-                self.empty_feed_gaps.append(Violation(time_ns, "feed_gap_range", reader_name, "the range is empty"))
-            elif kind == "span":
-                self.spans[words[0]].append(Span(*map(int, words[1:]), time_ns))
-            elif kind == "totals":
-                self.counts.update(updates=int(words[0]), fresh_queries=int(words[1]))
-                self.add_maximum("fresh_age", int(words[3]))
-
-
-def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path) -> str:
+def run_record_checker(plan: Plan, binary_directory: Path, directory: Path, record_path: Path,
+                       partition: int = 0) -> str:
     host_name, role, boot_id = record_path.name.split(".")[:3]
-    feed_path = directory / "feed.sent"
-    command = [*plan.make_tool_command(binary_directory, "check", record_path),
+    feed_path = directory / f"feed.sent{plan.get_suffix(partition)}"
+    command = [*plan.make_tool_command(binary_directory, "check", record_path, partition),
                *plan.make_reader_options(f"{host_name}.{role}"), f"--feed-record={feed_path}",
                f"--clock={directory}/{host_name}.{boot_id}.clock",
                f"--age-allowance-ns={plan.profile.age_allowance_ns}"]
@@ -114,6 +54,18 @@ def check_recording(findings: Findings, plan: Plan, binary_directory: Path, dire
     backtest.add_checker_output(RECORDER_NAME, run_record_checker(plan, binary_directory, directory, record_path))
     findings.violations += backtest.violations
     findings.counts["backtest_fresh_queries"] = backtest.counts["fresh_queries"]
+
+
+def check_replays(findings: Findings, plan: Plan, binary_directory: Path, directory: Path, partition: int,
+                  host_spans: dict[str, list[Span]]) -> None:
+    if plan.profile.rate * MAX_RECORDER_DOWNTIME_S > RING_SLOTS:
+        host_spans = {}  # A fault of the recorder can lap it.
+    for path in directory.glob(f"{RESUMER_NAME}{plan.get_suffix(partition)}.*.replay"):
+        host_name, _, boot_id = path.name.split(".")[:3]
+        clock_offset_ns = int((directory / f"{host_name}.{boot_id}.clock").read_text().split()[1])
+        check_replay(findings, RESUMER_NAME, parse_events(path.read_text(), clock_offset_ns),
+                     plan.make_tool_command(binary_directory, "digest", path, partition), host_spans,
+                     plan.profile.get_refresh_cycle_size())
 
 
 def check_spans(findings: Findings) -> None:
@@ -190,8 +142,11 @@ def check_episode(findings: Findings, plan: Plan, episode: Episode, reader_name:
     must_resume = (reader_name.split(".")[0] == episode.restarted_host and
                    profile.burst_rate * downtime_ns <= REORDER_WINDOW_UPDATES * SECOND_NS)
     findings.counts["resumption_checks"] += must_resume
+    findings.counts["gateway_checks"] += bool(episode.failed_gateway) and is_unfaulted
     first_events = {
         "restart_gap": (event for event in events if must_resume and event.kind == "host_recovery"),  # P8
+        "gateway_gap": (event for event in events
+                        if episode.failed_gateway and is_unfaulted and event.kind == "host_recovery"),
         "live_in_conflict": (event for event in live_events  # P1
                              if 0 < episode.conflict_ns <= event.time_ns < episode.reset_ns),
         "update_lost": (event for event in events  # P8
@@ -232,6 +187,15 @@ def check_timeline(findings: Findings, plan: Plan, episodes: list[Episode], read
 
 def find_episode(episodes: list[Episode], time_ns: int) -> Episode:
     return episodes[max(bisect.bisect(episodes, time_ns, key=lambda episode: episode.start_ns) - 1, 0)]
+
+
+def check_additions(findings: Findings, plan: Plan, episodes: list[Episode]) -> None:
+    """An added symbol, prefix or partition has the deadline of a recovery."""
+    for reader_name, end_ns, duration_ns in findings.additions:
+        delay_ns = min(duration_ns, end_ns - find_episode(episodes, end_ns).end_ns)
+        findings.add_maximum("addition", delay_ns)
+        if delay_ns > plan.profile.recovery_deadline_ns:
+            findings.violations.append(Violation(end_ns, "addition_deadline", reader_name, f"{delay_ns=}"))
 
 
 def may_publish_refusal(episode: Episode) -> bool:
@@ -302,29 +266,64 @@ def read_json_lines(path: Path) -> list[dict]:
 
 
 def read_episodes(directory: Path) -> list[Episode]:
-    """On the feeder's clock. The file has Unix times if the faults came from outside."""
+    """On the feeder's clock. episodes.jsonl has Unix times if its faults came from outside.
+
+    Each separate machine lists the faults of its own schedule.
+    """
     offset_path = directory / "feed.wall_clock_offset"
     offset_ns = int(offset_path.read_text()) if offset_path.exists() else 0
     episodes = [Episode(**fields) for fields in read_json_lines(directory / "episodes.jsonl")]
-    return [replace(episode, start_ns=episode.start_ns - offset_ns, end_ns=episode.end_ns - offset_ns)
-            for episode in episodes]
+    episodes = [replace(episode, start_ns=episode.start_ns - offset_ns, end_ns=episode.end_ns - offset_ns)
+                for episode in episodes]
+    episodes += [Episode(**fields) for path in directory.glob("*.episodes.jsonl") for fields in read_json_lines(path)]
+    return merge_episodes(episodes, Plan.load(directory).profile) if offset_path.exists() else episodes
+
+
+def merge_episodes(episodes: list[Episode], profile: Profile) -> list[Episode]:
+    """A fault that starts before the previous one's deadlines overlaps it."""
+    merged: list[Episode] = []
+    for episode in sorted(episodes, key=lambda episode: episode.start_ns):
+        if merged and episode.start_ns < merged[-1].end_ns + get_settle_time_ns(merged[-1], profile):
+            first = merged.pop()
+            episode = replace(FaultFactory.describe_outage(f"{first.description} + {episode.description}"),
+                              start_ns=first.start_ns, end_ns=max(first.end_ns, episode.end_ns),
+                              wiped_hosts=first.wiped_hosts + episode.wiped_hosts)
+        merged.append(episode)
+    return merged
+
+
+def check_partition(plan: Plan, binary_directory: Path, directory: Path, episodes: list[Episode],
+                    partition: int) -> Findings:
+    findings, recorder_host_findings = Findings(), Findings()
+    pattern = f"*.record+{partition}-*" if "partitions" in plan.features else "*.record"
+    record_paths = sorted(directory.glob(pattern), key=lambda path: -path.stat().st_size)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        outputs = executor.map(lambda path: run_record_checker(plan, binary_directory, directory, path, partition),
+                               record_paths)
+        for path, output in zip(record_paths, outputs):
+            findings.add_checker_output(reader_name := path.name.rsplit(".", 3)[0], output)
+            if "noon" in plan.features and reader_name.split(".")[0] == RECORDER_NAME.split(".")[0]:
+                recorder_host_findings.add_checker_output(reader_name, output)
+    check_spans(findings)
+    if plan.profile.has_feed_mistakes:
+        check_recording(findings, plan, binary_directory, directory)
+    check_replays(findings, plan, binary_directory, directory, partition, recorder_host_findings.spans)
+    episodes = [episode.describe_partition(partition) for episode in episodes]
+    for reader_name in plan.list_reader_names():
+        if partition == 0 or not plan.is_changing_reader(reader_name):  # It has the others only at times.
+            check_timeline(findings, plan, episodes, reader_name)
+    check_additions(findings, plan, episodes)
+    check_feed_rules(findings, episodes)
+    return findings
 
 
 def check_directory(binary_directory: Path, directory: Path) -> tuple[Findings, list[Episode]]:
     plan = Plan.load(directory)
     episodes = read_episodes(directory)
     findings = Findings([Violation(**fields) for fields in read_json_lines(directory / "violations.jsonl")])
-    record_paths = sorted(directory.glob("*.record"), key=lambda path: -path.stat().st_size)
-    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        outputs = executor.map(lambda path: run_record_checker(plan, binary_directory, directory, path), record_paths)
-        for path, output in zip(record_paths, outputs):
-            findings.add_checker_output(path.name.rsplit(".", 3)[0], output)
-    check_spans(findings)
-    if plan.profile.has_feed_mistakes:
-        check_recording(findings, plan, binary_directory, directory)
-    for reader_name in plan.list_reader_names():
-        check_timeline(findings, plan, episodes, reader_name)
-    check_feed_rules(findings, episodes)
+    for partition in plan.list_partitions():
+        findings.add_partition(check_partition(plan, binary_directory, directory, episodes, partition),
+                               plan.get_suffix(partition))
     check_latency_ratios(findings)
     findings.violations += [Violation(0, "process_exit", path.stem, path.read_text())
                             for path in directory.glob("*.crash")]
@@ -347,13 +346,14 @@ def print_findings(findings: Findings, episodes: list[Episode]) -> None:
         delay_ms = (violations[0].time_ns - episodes[index].start_ns) / MILLISECOND_NS
         subjects = sorted({violation.subject for violation in violations})
         steal_text = f"; steal time {findings.steal_fractions[index]:.0%}" if index in findings.steal_fractions else ""
-        print(f"VIOLATION {rule}, {delay_ms:.1f} ms into episode {index} ({episodes[index].description}): "
+        print(f"VIOLATION {rule}, {delay_ms:.1f} ms into episode {index} ({episodes[index].description}; "
+              f"partition {episodes[index].partition}): "
               f"{violations[0].subject} {violations[0].detail}; {len(subjects)} subjects: "
               f"{' '.join(sorted({subject.split('.')[0] for subject in subjects}))}{steal_text}")
     epochs = {event.epoch for timeline in findings.timelines.values() for event in timeline if event.epoch}
     print(f"episodes={len(episodes)} epochs={len(epochs)}",
           *(f"{key}={count}" for key, count in sorted(findings.counts.items())
-            if key not in ("live", "span", "totals", "violation")))
+            if count and key not in ("live", "span", "totals", "violation")))
     print(*(f"max_{key}_ms={value_ns / MILLISECOND_NS:.3f}" for key, value_ns in sorted(findings.maxima_ns.items())))
     if findings.latency_ratios:
         print(f"latency_ratio={statistics.median(findings.latency_ratios):.3f} count={len(findings.latency_ratios)}")

@@ -17,11 +17,11 @@ READER, CONFLATING_READER = "edge0.reader0", "edge1.reader0"
 SAMPLE, GAP, SNAPSHOT, STATE, STATUS, CONTINUATION = range(1, 7)
 LIVE, STALE = 0, 1
 LATE, FEED_GAP, SYMBOL_CHANGE = 1, 4, 5
-RECORD_FORMAT = struct.Struct("Qq7Qq9QqQ")
+RECORD_FORMAT = struct.Struct("Qq7Qq9QqQQ")
 Record = namedtuple("Record", """type time_ns epoch_counter incarnation sequence update_count update_digest
     disorder_count claim_sequence claim_fresh_until_ns code symbol_index fresh_fields value_digest last_sequence
-    feed_session_id feed_first_missing_sequence feed_next_sequence unreported_change_count latency_ns validity_size
-    validity""")
+    feed_session_id feed_first_missing_sequence feed_next_sequence unreported_change_count latency_ns
+    contradiction_bits validity_size validity""")
 
 
 @pytest.fixture(scope="module")
@@ -128,15 +128,26 @@ def keep_valid_after_feed_gap(records):
     records.insert(index + 1, records[index]._replace(type=STATE))
 
 
+def find_sample_while_reported_live(records):
+    """Prices are also fresh before kLive is reported, which on a busy machine can take several samples."""
+    reported_status = STALE
+    for index, record in enumerate(records):
+        if record.type == STATUS:
+            reported_status = record.code
+        elif reported_status == LIVE and is_fresh_sample(record):
+            return index
+    raise AssertionError("the reader was never live")
+
+
 def stay_stale_without_blind(records):
-    index = find_index(records, is_fresh_sample)
+    index = find_sample_while_reported_live(records)
     stale_sample = records[index]._replace(code=STALE, fresh_fields=0)
     records[index:index] = [stale_sample._replace(type=STATUS),
                             stale_sample._replace(time_ns=stale_sample.time_ns + SECOND_NS + 1)]
 
 
 def omit_stale_callback(records):
-    index = find_index(records, is_fresh_sample, find_index(records, lambda record: record.type == STATUS))
+    index = find_sample_while_reported_live(records)
     stale_sample = records[index]._replace(code=STALE, fresh_fields=0)
     records[index:index] = [stale_sample._replace(time_ns=stale_sample.time_ns + step * SECOND_NS // 10)
                             for step in range(4)]

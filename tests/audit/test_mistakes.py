@@ -19,23 +19,12 @@ def audit_directory(record_audit):
     return record_audit("--profile=mistakes", "--seed=1", "--features", "linked", "rewind", "--faults", *FAULTS)
 
 
-def is_gap_after_restart(violation, episodes):
-    """A takeover during a fault is not one: the handler that may rewind starts at the episode's end."""
-    if violation.rule != "update_lost" or "kind='epoch_change'" not in violation.detail:
-        return False
-    return violation.time_ns >= [episode for episode in episodes if episode.start_ns <= violation.time_ns][-1].end_ns
-
-
 def test_promises_hold(audit_directory, build_directory):
     findings, _ = rules.check_directory(build_directory / "bin", audit_directory)
-    episodes = rules.read_episodes(audit_directory)
-    epoch_gaps = [violation for violation in findings.violations if is_gap_after_restart(violation, episodes)]
-    assert [violation for violation in findings.violations if violation not in epoch_gaps] == []
+    assert findings.violations == []
     assert findings.counts["gap_epoch_change"] >= 18 and findings.counts["gap_symbol_change"] >= 6
     assert findings.counts["updates"] > 10**4 and findings.counts["fresh_queries"] > 10**5
     assert findings.counts["backtest_fresh_queries"] > 10**4
-    if epoch_gaps:  # Only some runs have a rewind after a snapshot.
-        pytest.xfail(f"rewind-displaces-valid-stream: {epoch_gaps[0]}")
 
 
 def test_recording_of_old_values_is_a_violation(audit_directory, build_directory, tmp_path):

@@ -1,2 +1,2 @@
-furlong_add_test(backtest furlong::backtest furlong::feed)
+furlong_add_test(backtest furlong::backtest furlong::feed DETERMINISTIC_TESTS BookFiles.* RecordingBacktest.*)
 target_compile_definitions(backtest_test PRIVATE FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -1,1 +1,1 @@
-furlong_add_test(c_api furlong::c furlong::publisher)
+furlong_add_test(c_api furlong::c furlong::client furlong::publisher)

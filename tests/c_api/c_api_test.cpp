@@ -14,7 +14,6 @@
 #include <vector>
 
 #include "furlong/furlong.h"
-#include "support/expected_failure.hpp"
 
 namespace {
 
@@ -30,7 +29,13 @@ FurlongUpdate make_update(std::uint32_t instrument_id, FurlongUpdateKind kind) {
   std::memset(&update, 0, sizeof(update));
   update.instrument_id = instrument_id;
   update.kind = kind;
+  update.flags = FURLONG_FLAG_END_OF_EVENT;
   update.source_time_ns = 42;
+  return update;
+}
+
+FurlongUpdate clear_flags(FurlongUpdate update) {
+  update.flags = 0;
   return update;
 }
 
@@ -78,11 +83,12 @@ class StreamTest : public testing::Test {
  protected:
   void SetUp() override {
     std::filesystem::create_directories(directory_);
-    std::ofstream(config_path_) << "stream = 'c'\nmax_instruments = 16\nuser_kind_count = 2\nmax_age = '60s'\n"
-                                << "[feed]\nage_from = 'arrival'\n[network]\ntransport = 'unicast'\n[[hosts]]\nname = "
-                                   "'a'\nroles = ['publisher']\n"
-                                << "address = '127.71." << getpid() / 250 % 250 << '.' << getpid() % 250 + 1 << "'\n"
-                                << "ring_slots = 4096\ndirectory = '" << directory_ << "'\n";
+    std::ofstream(config_path_)
+        << "stream = 'c'\nmax_instruments = 16\nuser_kind_count = 2\nbook_depth = 2\nmax_age = '60s'\n"
+        << "[feed]\nage_from = 'arrival'\n[network]\ntransport = 'unicast'\n[[hosts]]\nname = "
+           "'a'\nroles = ['publisher']\n"
+        << "address = '127.71." << getpid() / 250 % 250 << '.' << getpid() % 250 + 1 << "'\n"
+        << "ring_slots = 4096\ndirectory = '" << directory_ << "'\n";
     FurlongError error{};
     publisher_ = furlong_publisher_open(config_path_.c_str(), nullptr, &error);
     ASSERT_NE(publisher_, nullptr) << error.message;
@@ -123,9 +129,10 @@ class StreamTest : public testing::Test {
     poll_until_current();
   }
 
-  void publish_updates(const std::vector<FurlongUpdate>& updates) {
+  void publish_updates(const std::vector<FurlongUpdate>& updates,
+                       FurlongPublishResult expected_result = FURLONG_PUBLISH_ACCEPTED) {
     ASSERT_EQ(furlong_publisher_publish(publisher_, updates.data(), updates.size(), furlong_get_time_ns()),
-              FURLONG_PUBLISH_ACCEPTED);
+              expected_result);
   }
 
   void poll_until(const std::function<bool()>& condition) {
@@ -150,31 +157,33 @@ class StreamTest : public testing::Test {
   Events events_;
 };
 
-TEST_F(StreamTest, EventsSpanCallsFromTheFirstEndFlagOfAnyKind) {
+TEST_F(StreamTest, EachMessageIsAnEventIfTheProgramDeclaresThat) {
+  furlong_publisher_set_event_ends(publisher_, FURLONG_EVENT_ENDS_EACH_MESSAGE);
   start_stream();
-  publish_updates({make_quote(0), make_quote(1)});
+  publish_updates({clear_flags(make_quote(0)), make_quote(1), clear_flags(make_quote(0))});
   poll_until_current();
-  ASSERT_EQ(events_.deliveries.size(), 2U);
-  EXPECT_TRUE(events_.deliveries[0].is_event_end);
-  FurlongUpdate status = make_update(0, FURLONG_KIND_STATUS);
-  FurlongUpdate last_quote = make_quote(1);
-  status.flags = last_quote.flags = FURLONG_FLAG_END_OF_EVENT;
-  for (const FurlongUpdate& update : {status, make_quote(0), last_quote}) publish_updates({update});
-  poll_until_current();
-  ASSERT_EQ(events_.deliveries.size(), 5U);
-  EXPECT_FALSE(events_.deliveries[3].is_event_end);
-  EXPECT_TRUE(events_.deliveries[4].is_event_end);
+  ASSERT_EQ(events_.deliveries.size(), 3U);
+  for (const FurlongDelivery& delivery : events_.deliveries) EXPECT_TRUE(delivery.is_event_end);
 }
 
 TEST_F(StreamTest, FirstEventSpansCallsWithoutAnEarlierEndFlag) {
+  furlong_publisher_set_event_ends(publisher_, FURLONG_EVENT_ENDS_FLAGGED);
   start_stream();
-  FurlongUpdate last_quote = make_quote(1);
-  last_quote.flags = FURLONG_FLAG_END_OF_EVENT;
-  for (const FurlongUpdate& update : {make_quote(0), last_quote}) publish_updates({update});
+  for (const FurlongUpdate& update : {clear_flags(make_quote(0)), make_quote(1)}) publish_updates({update});
   poll_until_current();
   ASSERT_EQ(events_.deliveries.size(), 2U);
-  furlong::test_support::expect_failure("first-event-of-a-session",
-                                        [&] { EXPECT_FALSE(events_.deliveries[0].is_event_end); });
+  EXPECT_FALSE(events_.deliveries[0].is_event_end);
+  EXPECT_TRUE(events_.deliveries[1].is_event_end);
+}
+
+TEST_F(StreamTest, FirstOpenEventWithoutADeclarationIsAnErrorAndStaysWhole) {
+  start_stream();
+  publish_updates({clear_flags(make_quote(0))}, FURLONG_PUBLISH_UNDECLARED_EVENT_ENDS);
+  for (const FurlongUpdate& update : {make_quote(1), clear_flags(make_quote(0)), make_quote(1)})
+    publish_updates({update});
+  poll_until_current();
+  ASSERT_EQ(events_.deliveries.size(), 4U);
+  for (std::size_t index = 0; index < 4; ++index) EXPECT_EQ(events_.deliveries[index].is_event_end, index % 2 == 1);
 }
 
 TEST_F(StreamTest, ChangesTheSubscription) {
@@ -218,6 +227,27 @@ TEST_F(StreamTest, CarriesAUserDefinedKind) {
   ASSERT_TRUE(furlong_subscriber_get_fresh_user_value(subscriber_, 1, 1, &value));
   EXPECT_EQ(value.source_time_ns, 42);
   EXPECT_THAT(value.payload, testing::Each(0xAB));
+}
+
+TEST_F(StreamTest, CarriesABookOnlyAfterItsWholeRestatement) {
+  start_stream();
+  FurlongUpdate reset = make_update(0, FURLONG_KIND_BOOK_RESET);
+  reset.book_reset = {.depth = 2, .level_count = 2};
+  FurlongUpdate level = make_update(0, FURLONG_KIND_ASK_LEVEL);
+  level.level = {.price = 7, .size = 8, .order_count = 9};
+  publish_updates({reset, level});
+  furlong_subscriber_poll_pending(subscriber_, nullptr);
+  FurlongBook book{};
+  EXPECT_FALSE(furlong_subscriber_get_fresh_book(subscriber_, 1, &book));
+  ASSERT_TRUE(furlong_subscriber_get_last_book(subscriber_, 1, &book));
+  EXPECT_EQ(book.missing_level_count, 1);
+  level.level.price = 6;
+  publish_updates({level});
+  furlong_subscriber_poll_pending(subscriber_, nullptr);
+  ASSERT_TRUE(furlong_subscriber_get_fresh_book(subscriber_, 1, &book));
+  EXPECT_THAT((std::array{book.depth, book.bid_count, book.ask_count}), testing::ElementsAre(2, 0, 2));
+  EXPECT_THAT(book.asks[0], testing::FieldsAre(6, 8, 9));
+  EXPECT_THAT(book.asks[1], testing::FieldsAre(7, 8, 9));
 }
 
 TEST_F(StreamTest, ConflatesUpdates) {
@@ -268,7 +298,7 @@ TEST_F(StreamTest, AcceptsTheOptionsOfALaterReleaseUnlessANewOneIsSet) {
   struct {
     FurlongSubscriberOptions known;
     std::uint64_t added = 0;
-  } options{{.stream = "c", .directory = directory_.c_str(), .struct_size = sizeof(options)}};
+  } options{{.struct_size = sizeof(options), .stream = "c", .directory = directory_.c_str()}};
   subscriber_ = furlong_subscriber_open(&options.known, nullptr);
   EXPECT_NE(subscriber_, nullptr);
   options.added = 1;
@@ -277,6 +307,46 @@ TEST_F(StreamTest, AcceptsTheOptionsOfALaterReleaseUnlessANewOneIsSet) {
   EXPECT_THAT(error.message, HasSubstr("later release"));
   options.known.struct_size = 8;
   EXPECT_EQ(furlong_subscriber_open(&options.known, nullptr), nullptr);
+}
+
+TEST_F(StreamTest, IgnoresTheBytesBeyondTheCallersSizes) {
+  start_stream();
+  furlong_subscriber_close(subscriber_);
+  const FurlongSubscriberOptions options{.struct_size = offsetof(FurlongSubscriberOptions, name),
+                                         .handler_size = offsetof(FurlongHandler, on_status),
+                                         .stream = "c",
+                                         .directory = directory_.c_str(),
+                                         .max_age_ns = -1};
+  subscriber_ = furlong_subscriber_open(&options, nullptr);
+  ASSERT_NE(subscriber_, nullptr);
+  int snapshot_count = 0;
+  const FurlongHandler handler{
+      .context = &snapshot_count,
+      .on_snapshot = [](void* context, const FurlongSnapshot*) { ++*static_cast<int*>(context); },
+      .on_status = [](void*, FurlongStatus) { ADD_FAILURE() << "on_status is beyond handler_size"; }};
+  furlong_subscriber_poll_pending(subscriber_, &handler);
+  EXPECT_EQ(snapshot_count, 1);
+  EXPECT_EQ(furlong_subscriber_get_status(subscriber_), FURLONG_STATUS_LIVE);
+}
+
+TEST_F(StreamTest, RefusesACallbackOfALaterRelease) {
+  struct {
+    FurlongHandler known{};
+    const void* added = nullptr;
+  } handler;
+  const FurlongSubscriberOptions options{
+      .handler_size = sizeof(handler), .stream = "c", .directory = directory_.c_str()};
+  subscriber_ = furlong_subscriber_open(&options, nullptr);
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, &handler.known), 0U);
+  handler.added = &handler;
+  EXPECT_EQ(furlong_subscriber_poll(subscriber_, &handler.known), FURLONG_POLL_FAILED);
+}
+
+TEST_F(StreamTest, GivesABindingOfRelease03TheUpgradeStep) {
+  const std::array<const char*, 12> options{"c"};
+  FurlongError error;
+  EXPECT_EQ(furlong_subscriber_open(reinterpret_cast<const FurlongSubscriberOptions*>(&options), &error), nullptr);
+  EXPECT_THAT(error.message, HasSubstr("add struct_size and handler_size before `stream`"));
 }
 
 TEST_F(StreamTest, RefusesAHandlerOfTheOtherModeAndLosesNothing) {

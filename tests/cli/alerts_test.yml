@@ -38,7 +38,7 @@ tests:
           - {labels: '{alertname="FurlongReaderBlind", host="c", reader="recovered"}', value: 1}
           - {labels: '{alertname="FurlongReaderStalled", host="c", reader="paused"}', value: 1}
 
-  - name: the active publisher dies and stays down
+  - name: the active publisher crashes and stays down
     interval: 5s
     input_series:
       - {series: 'up{job="furlong", instance="a:14600"}', values: 1 1 0+0x30}
@@ -158,3 +158,24 @@ tests:
           - {labels: '{alertname="FurlongFeedLate", stream="s", host="b"}', value: 1}
           - {labels: '{alertname="FurlongFeedReset", stream="s", host="a"}', value: 1}
           - {labels: '{alertname="FurlongFeedGap", stream="s", host="c"}', value: 1}
+
+  - name: headroom
+    interval: 5s
+    input_series:
+      - {series: 'furlong_stage_late_samples_total{host="a", stage="sending"}', values: 0+10x30}
+      - {series: 'furlong_stage_late_samples_total{host="a", stage="publication"}', values: 0+1x30}
+      - {series: 'furlong_instruments{stream="s", host="a"}', values: 950+0x30}
+      - {series: 'furlong_max_instruments{stream="s", host="a"}', values: 1000+0x30}
+      - {series: 'furlong_instruments{stream="t", host="a"}', values: 850+0x30}
+      - {series: 'furlong_max_instruments{stream="t", host="a"}', values: 1000+0x30}
+      - {series: 'furlong_ring_slots{host="a"}', values: 262144+0x30}
+      - {series: 'furlong_peak_update_rate{host="a"}', values: 10000000+0x30}
+      - {series: 'furlong_ring_slots{host="b"}', values: 1048576+0x30}
+      - {series: 'furlong_peak_update_rate{host="b"}', values: 0+0x10 10000000+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 140s
+        exp_samples:
+          - {labels: '{alertname="FurlongStageLate", host="a", stage="sending"}', value: 1}
+          - {labels: '{alertname="FurlongInstrumentsNearLimit", stream="s"}', value: 1}
+          - {labels: '{alertname="FurlongRingNearLimit", host="a"}', value: 1}

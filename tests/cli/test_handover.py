@@ -30,6 +30,7 @@ def test_sigterm_hands_over_before_exit(cluster):
     wait_for_output(supervisor, f"publisher {active_host} exited with status 0")
     assert f"[publisher {active_host}] handed over" in supervisor.log_path.read_text()
     assert cluster.wait_for_standby() == (standby_host, active_host)
+    wait_for_output(supervisor, "this publisher became active: takeovers=1 reason=")
 
 
 def test_publisher_stays_active_without_standby(cluster):

@@ -52,6 +52,12 @@ def test_receiver_with_lower_max_instruments_names_the_key(cluster):
     wait_for_output(start_receiver_with_edit(cluster, "= 4096", "= 100"), "raise max_instruments")
 
 
+def test_receiver_with_lower_book_depth_names_the_key(cluster):
+    cluster.edit_config("max_instruments = 4096", "max_instruments = 4096\nbook_depth = 10")
+    start_sole_publisher(cluster)
+    wait_for_output(start_receiver_with_edit(cluster, "book_depth = 10", "book_depth = 5"), "book_depth to the")
+
+
 def test_publisher_warns_when_its_spinning_threads_share_one_cpu(cluster):
     cluster.edit_config('idle = "sleep"', 'idle = "spin"')
     cpu = str(min(os.sched_getaffinity(0)))

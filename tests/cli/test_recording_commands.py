@@ -58,6 +58,12 @@ def test_events_keep_the_cause_of_a_stale_period_at_which_the_recorder_stopped(c
     assert periods[len(first_periods)][0] == "not_recorded"
 
 
+def test_recorder_names_a_symbol_that_the_feed_has_not_defined(cluster):
+    start_sole_publisher(cluster, GENERATOR_KEYS)
+    recorder, _ = start_recorder(cluster, "alpha", "misspelled", "SYM0,SYM1")
+    wait_until(lambda: 'not defined symbol "SYM0,SYM1"' in recorder.log_path.read_text(), "the recorder has warned")
+
+
 def test_stopped_recorder_records_its_backlog(cluster):
     publisher = start_sole_publisher(cluster, GENERATOR_KEYS)
     recorder, path = start_recorder(cluster, "alpha", "paused")

@@ -3,8 +3,6 @@
 import json
 import re
 import signal
-import tempfile
-from pathlib import Path
 
 import pytest
 
@@ -14,10 +12,8 @@ from support.venue_cluster import STREAM_NAMES, VenueCluster
 
 @pytest.fixture
 def venues(furlong_binary, source_directory):
-    with tempfile.TemporaryDirectory(prefix="cli-test-", dir="/dev/shm") as directory:
-        cluster = VenueCluster(furlong_binary, source_directory / "examples" / "venues.toml", Path(directory))
+    with VenueCluster.open_temporary(furlong_binary, source_directory / "examples" / "venues.toml") as cluster:
         yield cluster
-        cluster.stop_processes()
 
 
 def make_stream_table(venues):

@@ -55,6 +55,7 @@ def test_reload_adds_a_forwarding_host_and_exempts_another(cluster):
     cluster.edit_config('name = "gamma"\n', 'name = "gamma"\nforwarding = false\n')
     supervisor.send_signal(signal.SIGHUP)
     wait_until(lambda: supervisor.log_path.read_text().count("reloaded the hosts") >= 5 + 8, "all daemons reload")
+    wait_until(lambda: supervisor.log_path.read_text().count("alpha] reloaded the hosts") >= 4, "the publisher reloads")
     wait_for_forwarding(cluster, "eta")
     sent_count = cluster.get_counter("gamma", "receiver", "relay_bytes_sent")
     wait_for_forwarding(cluster, "eta")

@@ -20,10 +20,11 @@ constexpr std::int64_t kTimeoutNs = 120 * kSecondNs;
 class Concurrency : public testing::Test {
  protected:
   void generate_epochs(std::uint64_t epoch_count, std::uint64_t update_count) {
-    RandomFeed feed(1, 5000);
+    std::array feeds{RandomFeed(1, 5000, true), RandomFeed(1, 5000)};
     for (std::uint64_t index = 0; index < epoch_count; ++index) {
       EpochModel& epoch = model.begin_epoch(start_ns);
       while (epoch.get_last_sequence() < update_count) {
+        RandomFeed& feed = feeds[(index + epoch.get_last_sequence() / 1000) % 2];
         epoch.publish(feed.generate_update(epoch), start_ns + static_cast<std::int64_t>(epoch.get_last_sequence()));
       }
     }
@@ -36,7 +37,7 @@ class Concurrency : public testing::Test {
 
   [[nodiscard]] SegmentFile open_writer(std::uint64_t ring_slots) const {
     return SegmentFile::open_for_writer({directory.get_path(), "test", ring_slots, RandomFeed::kInstrumentCount,
-                                         3600 * kSecondNs, "", RandomFeed::kUserKindCount});
+                                         3600 * kSecondNs, "", RandomFeed::kUserKindCount, RandomFeed::kBookDepth});
   }
 
   template <typename Condition>

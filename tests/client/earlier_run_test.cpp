@@ -3,13 +3,14 @@
 namespace furlong::test_support {
 namespace {
 
-using ReusedSessionStart = SubscriberFixture;
-
-TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNotFollowed) {
-  const auto write_mark = [&](std::int64_t feed_time_ns) {
+struct ReusedSessionStart : SubscriberFixture {
+  void write_mark(std::int64_t feed_time_ns) {
     host.get_writer().set_feed_mark({feed_time_ns, host.get_writer().get_state().get_feed_position().next_sequence});
     host.publish_heartbeat();
-  };
+  }
+};
+
+TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNotFollowed) {
   write_mark(10 * kSecondNs);
   subscribe();
   host.replace_segment(geometry);
@@ -23,11 +24,6 @@ TEST_F(ReusedSessionStart, NewSegmentAtTheSamePositionWithAnEarlierFeedTimeIsNot
 }
 
 TEST_F(ReusedSessionStart, EarlierFeedTimeWithinTheJitterIsFollowed) {
-  const auto write_mark = [&](std::int64_t feed_time_ns) {
-    host.get_writer().set_feed_mark({.feed_time_ns = feed_time_ns,
-                                     .next_sequence = host.get_writer().get_state().get_feed_position().next_sequence});
-    host.publish_heartbeat();
-  };
   write_mark(10 * kSecondNs);
   subscribe();
   host.replace_segment(geometry);

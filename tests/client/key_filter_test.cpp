@@ -12,7 +12,7 @@ template <typename Filter>
 class KeyFilterTest : public testing::Test {};
 
 #if defined(__x86_64__)
-using Filters = testing::Types<PortableKeyFilter, GatherKeyFilter>;
+using Filters = testing::Types<PortableKeyFilter, Avx2KeyFilter>;
 #else
 using Filters = testing::Types<PortableKeyFilter>;
 #endif

@@ -1,4 +1,4 @@
-// One call of poll_pending delivers everything that was pending, and ends although the stream goes on.
+// One call of poll_pending delivers everything that was pending, and ends although the stream continues.
 
 #include "client/subscriber_fixture.hpp"
 

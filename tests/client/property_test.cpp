@@ -12,10 +12,11 @@ namespace {
 
 class RandomHistory {
  public:
-  RandomHistory(std::uint64_t seed, bool has_long_events)
+  RandomHistory(std::uint64_t seed, bool has_long_events, bool has_books)
       : has_long_events_(has_long_events),
+        has_books_(has_books),
         random_(seed),
-        feed_(~seed, seed % 2 == 0 ? 40 : 2000),
+        feed_(~seed, seed % 2 == 0 ? 40 : 2000, has_books),
         host_(generate_geometry()) {
     readers_.emplace_back(host_, std::vector<std::string>{});
     readers_.emplace_back(host_, std::vector<std::string>{}, true);
@@ -74,7 +75,8 @@ class RandomHistory {
     return {.max_instruments = RandomFeed::kInstrumentCount + static_cast<std::uint32_t>(random_() % 2),
             .ring_slots = kMinRingSlots << (random_() % 6),
             .max_age_ns = kMillisecondNs,
-            .user_kind_count = RandomFeed::kUserKindCount};
+            .user_kind_count = RandomFeed::kUserKindCount,
+            .book_depth = has_books_ ? RandomFeed::kBookDepth : 0};
   }
 
   Update generate_update() {
@@ -137,6 +139,7 @@ class RandomHistory {
   }
 
   bool has_long_events_;
+  bool has_books_;
   std::mt19937_64 random_;
   RandomFeed feed_;
   TestHost host_;
@@ -144,12 +147,12 @@ class RandomHistory {
   std::vector<CheckingReader*> changing_readers_;
 };
 
-void check_random_histories(bool has_long_events) {
+void check_random_histories(bool has_long_events, bool has_books = false) {
   const char* const seed_count_text = std::getenv("FURLONG_PROPERTY_SEEDS");
   const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 300;
   std::array<std::uint64_t, 6> gap_counts{};
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
-    RandomHistory history(seed, has_long_events);
+    RandomHistory history(seed, has_long_events, has_books);
     history.run();
     for (const CheckingReader& reader : history.get_readers()) {
       ASSERT_EQ(reader.get_violation(), "") << "seed=" << seed;
@@ -166,6 +169,8 @@ void check_random_histories(bool has_long_events) {
 TEST(SubscriberProperty, AgreesWithModelInRandomHistories) { check_random_histories(false); }
 
 TEST(SubscriberProperty, ShowsNoPartOfAnEventAsFreshInRandomHistories) { check_random_histories(true); }
+
+TEST(SubscriberProperty, ShowsOnlyExactBooksOfWholeEventsInRandomHistories) { check_random_histories(true, true); }
 
 TEST(SubscriberProperty, CheckerDetectsPlantedBugs) {
   const auto find_violation = [](const auto& write_wrongly) {

@@ -83,7 +83,7 @@ TEST_P(RemovedSegment, ResetThatTheReaderHasFollowedDoesNotCountAgainInTheNextOn
   EXPECT_EQ(install_session(1, 53), Status::kLive);
 }
 
-// The publisher has lost the first reset, which a wall clock in the future numbered, and hears of it after the second.
+// The publisher has lost the first reset, which a wall clock in the future numbered, and receives it after the second.
 TEST_P(RemovedSegment, ResetBelowALostGenerationCountsAndThatOneDoesNotCountAgain) {
   ASSERT_EQ(install_session(3, 1000), Status::kLive);
   replace_segment();

@@ -122,6 +122,7 @@ TEST(Config, ErrorNamesFileLineKeyAndValue) {
       {"[feed]\nmax_clock_error = '1ms'", ":3: feed.max_clock_error = \"1ms\""},
       {"[feed]\nage_from = 'arrival'\npath_delay = '1ms'", ":4: feed.path_delay = \"1ms\": has no effect"},
       {"[feed]\nsender_addresses = ['10.0.0.1']\nrate = 10", ":2: feed.source is not set"},
+      {"feed.source = 'Linked'", R"(:2: feed.source = "Linked": expected one of "udp", "file", "generator", "linked")"},
       {"[feed]\nsource = 'udp'", ":2: feed.line_a is missing"},
       {"feed.line_a = '239.1.1.1'", R"(:2: feed.line_a = "239.1.1.1": expected "ADDRESS:PORT")"},
       {"feed.line_a = '239.1.1.1:65536'", R"(:2: feed.line_a = "239.1.1.1:65536": expected "ADDRESS:PORT")"},
@@ -158,6 +159,23 @@ TEST(Config, RejectsInconsistentHosts) {
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { parse_settings("", test_case.first); }, ThrowsMessage<ConfigError>(HasSubstr(test_case.second)));
   }
+}
+
+TEST(Config, SpinningHostWithAMirrorHasAMirrorThreadUnlessItPinsOnlyItsOthers) {
+  constexpr std::string_view kMirror = "[network]\nmirror_group = '239.255.70.3'\n";
+  const std::vector<std::pair<std::string_view, bool>> cases{{"", true},
+                                                             {"mirror_thread = false", false},
+                                                             {"idle = 'sleep'", false},
+                                                             {"writer_cpu = 1", false},
+                                                             {"writer_cpu = 1\nmirror_cpu = 2", true},
+                                                             {"writer_cpu = 1\nmirror_thread = true", true}};
+  for (const auto& [keys, has_thread] : cases)
+    EXPECT_EQ(parse_settings(kMirror, keys).cluster.hosts[0].has_mirror_thread, has_thread) << keys;
+  EXPECT_FALSE(parse_settings("", "").cluster.hosts[0].has_mirror_thread);
+  EXPECT_THAT([] { parse_settings("", "mirror_thread = true"); },
+              ThrowsMessage<ConfigError>(HasSubstr("requires network.mirror_group")));
+  EXPECT_THAT([&] { parse_settings(kMirror, "mirror_thread = false\nmirror_cpu = 2"); },
+              ThrowsMessage<ConfigError>(HasSubstr("mirror_thread is false")));
 }
 
 void expect_error(const std::string& text, const std::string& expected_message) {

@@ -105,7 +105,7 @@ TEST(StreamsConfigTest, DerivesBatchIntervalFromFullestReceiverThread) {
   const auto get_interval_ns = [](std::string_view arca_keys) {
     return find_stream(parse_file("", arca_keys), "arca").cluster.batch_interval_ns;
   };
-  EXPECT_EQ(get_interval_ns(""), 8 * kMicrosecondNs);
+  EXPECT_EQ(get_interval_ns(""), 16 * kMicrosecondNs);
   EXPECT_EQ(get_interval_ns("publishers = ['b']"), 0) << "no thread has both streams";
   EXPECT_EQ(get_interval_ns("max_age = '20us'"), 5 * kMicrosecondNs);
   EXPECT_EQ(get_interval_ns("network.batch_interval = '0s'"), 0);
@@ -118,6 +118,17 @@ TEST(StreamsConfigTest, SizesServersRingForItsTable) {
   EXPECT_EQ(find_host(file.streams[1].cluster, "b").ring_slots, 1U << 22U);
   const std::string text = "stream = 's'\nmax_instruments = 1_500_000\nhosts = [{name = 'a', roles = ['publisher']}]";
   EXPECT_EQ(parse_config(text, "c.toml").cluster.hosts[0].ring_slots, 1U << 22U);
+}
+
+// A reader of every instrument is otherwise lapped during each of its snapshots.
+TEST(StreamsConfigTest, SizesPlainHostsRingForALargeTable) {
+  const ClusterFile file = parse_file("max_instruments = 1_500_000");
+  EXPECT_EQ(find_host(file.streams[0].cluster, "d").ring_slots, 1U << 22U);
+  EXPECT_EQ(find_host(parse_file("").streams[0].cluster, "d").ring_slots, 1U << 17U);
+  const std::string text =
+      "stream = 's'\nmax_instruments = 1_500_000\nhosts = [{name = 'a', roles = ['publisher']}, {name = 'b', directory "
+      "= 'b'}]";
+  EXPECT_EQ(parse_config(text, "c.toml").cluster.hosts[1].ring_slots, 1U << 22U);
 }
 
 TEST(StreamsConfigTest, LetsLinkedHandlerIgnoreInheritedFeed) {
@@ -160,7 +171,7 @@ TEST(StreamsConfigTest, RefusesReloadWithAnotherNumber) {
   const ClusterFile file = parse_file("");
   ClusterConfig renumbered = file.streams[1].cluster;
   renumbered.stream = "nyse";
-  EXPECT_THROW((void)merge_host_lists(file.streams[0].cluster, renumbered), ConfigError);
+  EXPECT_THROW(require_reloadable(file.streams[0].cluster, renumbered), ConfigError);
 }
 
 }  // namespace

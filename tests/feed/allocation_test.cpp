@@ -3,6 +3,7 @@
 #include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
 #include "scenario/reader/process_probes.hpp"
+#include "support/free_ports.hpp"
 
 namespace furlong {
 namespace {

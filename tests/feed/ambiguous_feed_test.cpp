@@ -115,7 +115,15 @@ TEST_F(QuietLinkedFeed, HeartbeatsStartTheStateAfterAReset) {
   EXPECT_EQ(admit_heartbeats_for_a_second(2), kAccepted);
 }
 
-TEST_F(QuietLinkedFeed, HeartbeatsSkipAHoleOnlyAfterAStatedLoss) {
+TEST_F(QuietLinkedFeed, HeartbeatsFarBeyondTheLastKnownPositionStartNoState) {
+  admission_.reset(1, now_ns_);
+  admission_.report_loss(now_ns_);
+  EXPECT_EQ(admit_heartbeats_for_a_second(1'000'000), kOutOfSequence);
+  EXPECT_EQ(admit_message(2, make_opening(101)), kAccepted);
+  EXPECT_EQ(get_valid_bid(), 101);
+}
+
+TEST_F(QuietLinkedFeed, HeartbeatsSkipAHoleOnlyAfterAReportedLoss) {
   EXPECT_EQ(admit_heartbeats_for_a_second(5), kOutOfSequence);
   EXPECT_EQ(get_valid_bid(), 100);
   admission_.report_loss(now_ns_);

@@ -130,7 +130,7 @@ TEST(FixedRecordFile, RejectsDamageWithItsLocation) {
   };
   expect_error(8, 3, "version=3; expected 1 or 2");
   expect_error(64 + 48 + 8, 3, "record 1 at byte 112: instrument_id=3");
-  expect_error(64 + 48 + 12, 9, "record 1 at byte 112: kind must be");
+  expect_error(64 + 48 + 12, 15, "record 1 at byte 112: kind must be");
   expect_error(64 + 48 + 12, 6, "a feed gap needs first_missing_sequence=2");
   expect_error(64 + 48, 1, "record 2 at byte 160: scheduled_time_ns=0");
   expect_error(64 + 2 * 48 + 30, 1, "wrong checksum");

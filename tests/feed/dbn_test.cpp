@@ -3,6 +3,7 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/csv_rows.hpp"
 #include "feed/trace_helpers.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -55,6 +56,19 @@ TEST_P(DbnVersion, RejectsEveryTruncationInsideARecordOrFrame) {
       ASSERT_THAT([&] { decode_bytes(bytes.substr(0, size)); }, throws_error("truncated")) << size;
     }
   }
+}
+
+TEST(Dbn, KeepsATradeWithItsBookChangeAcrossAnotherInstrumentsEvent) {
+  DbnBuilder builder(3, {{"A", 20201228, 20201229, "1"}, {"B", 20201228, 20201229, "2"}});
+  builder.add_book(2, 'A', {}, {7, 8, 1, 1}, 0x80).add_book(1, 'T', {2, 1}, {1, 2, 1, 1}, 0);
+  builder.add_book(2, 'A', {}, {7, 8, 2, 2}, 0x80).add_book(1, 'C', {2, 1}, {1, 3, 1, 1}, 0x80);
+  const std::vector updates = decode_bytes(builder.get_bytes()).updates;
+  const auto trade = std::ranges::find(updates, UpdateKind::kTrade, &Update::kind);
+  const auto event_end =
+      std::find_if(trade, updates.end(), [](const Update& update) { return (update.flags & kEndOfEventFlag) != 0; });
+  ASSERT_NE(event_end, updates.end());
+  test_support::expect_failure("dbn-interleaved-events",
+                               [&] { EXPECT_EQ(event_end->instrument_id, trade->instrument_id); });
 }
 
 TEST(Dbn, FollowsASymbolWhoseIdChangesByDate) {
@@ -171,7 +185,8 @@ TEST(Dbn, NamesWhatItCannotUse) {
     EXPECT_THAT([&] { decode_bytes(bytes, 1); }, throws_error(text));
   };
   expect_error(DbnBuilder(4, {}).get_bytes(), "DBN version 4 is not supported");
-  expect_error(DbnBuilder(3, {}).add_record(0xA0, 56, 1).get_bytes(), "it has rtype 0xa0");
+  expect_error(DbnBuilder(3, {}).add_record(0x20, 56, 1).get_bytes(), "it has rtype 0x20");
+  expect_error(DbnBuilder(3, {}).add_record(0xA0, 56, 1).get_bytes(), "only MBO records, which need a book_depth");
   expect_error(DbnBuilder(3, {}).add_record(0x01, 48, 1).get_bytes(), "byte 128: a record of rtype 0x01 has 48 bytes");
   expect_error(DbnBuilder(3, {}).add_trade(1, {}).put_value(0, '\0').get_bytes(), "has 0 bytes");
   expect_error(DbnBuilder(3, {}).add_trade(1, {}).add_trade(2, {}).get_bytes(), "max_instruments=1");

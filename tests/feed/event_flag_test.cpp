@@ -38,6 +38,16 @@ TEST_F(EventFlag, EventSpansMessagesInAFeedWithFlags) {
   EXPECT_EQ(get_open_event_sequence(), 0U);
 }
 
+// It becomes an invalidation of the id that has its symbol.
+TEST_F(EventFlag, DefinitionWithTooHighAnIdDoesNotEndItsEvent) {
+  ASSERT_EQ(admit_message(1, make_opening(1)), kAccepted);
+  ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);
+  Update definition = clear_flags(make_opening(1)[0]);
+  definition.instrument_id = UINT32_MAX;
+  ASSERT_EQ(admit_message(3, {definition}), kInvalidInstrumentId);
+  EXPECT_EQ(get_open_event_sequence(), 3U);
+}
+
 TEST_F(EventFlag, FirstEventOfAFeedWithFlagsSpansMessages) {
   ASSERT_EQ(admit_message(1, {make_opening(1)[0]}), kAccepted);
   ASSERT_EQ(admit_message(2, {clear_flags(make_bid(2))}), kAccepted);

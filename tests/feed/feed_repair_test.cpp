@@ -1,3 +1,4 @@
+#include <deque>
 #include <map>
 #include <random>
 
@@ -5,6 +6,7 @@
 #include "feed/live/repair_client.hpp"
 #include "feed/live/repair_server.hpp"
 #include "feed/trace_helpers.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -18,16 +20,39 @@ constexpr Endpoint kPublisher{2, 2};
 
 using Bytes = std::vector<std::byte>;
 
+// A link of limited speed behind a queue that drops what does not fit, however small.
+struct Bottleneck {
+  // When a datagram of `size` bytes has passed it.
+  [[nodiscard]] std::optional<std::int64_t> add_datagram(std::size_t size, std::int64_t now_ns) {
+    if (bytes_per_second == 0) return now_ns;
+    while (!departures_ns.empty() && departures_ns.front() <= now_ns) departures_ns.pop_front();
+    if (departures_ns.size() == max_datagram_count) return std::nullopt;
+    passed_bytes += size;
+    const std::int64_t start_ns = departures_ns.empty() ? now_ns : departures_ns.back();
+    return departures_ns.emplace_back(start_ns + static_cast<std::int64_t>(size) * kSecondNs / bytes_per_second);
+  }
+  [[nodiscard]] std::int64_t get_max_delay_ns() const {
+    return bytes_per_second == 0 ? 0
+                                 : static_cast<std::int64_t>(max_datagram_count) * 9000 * kSecondNs / bytes_per_second;
+  }
+
+  std::int64_t bytes_per_second = 0;  // 0: unlimited.
+  std::size_t max_datagram_count = 160;
+  std::size_t passed_bytes = 0;
+  std::deque<std::int64_t> departures_ns;
+};
+
 // One direction of a path, in virtual time.
 struct Link final : DatagramSink {
-  explicit Link(const std::int64_t& clock_ns) : now_ns(clock_ns) {}
+  Link(const std::int64_t& clock_ns, Bottleneck& shared_link) : now_ns(clock_ns), bottleneck(shared_link) {}
 
   std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
     sent_bytes += batch.bytes.size();
     visit_datagrams(batch, [&](std::span<const std::byte> bytes) {
       last_datagram.assign(bytes.begin(), bytes.end());
-      if (random() % 100 >= loss_percent && bytes.size() <= max_size)
-        datagrams.emplace(now_ns + delay_ns + static_cast<std::int64_t>(random() % jitter_ns), last_datagram);
+      const std::optional<std::int64_t> departure_ns = bottleneck.add_datagram(bytes.size(), now_ns);
+      if (random() % 100 >= loss_percent && bytes.size() <= max_size && departure_ns)
+        datagrams.emplace(*departure_ns + delay_ns + static_cast<std::int64_t>(random() % jitter_ns), last_datagram);
     });
     return batch.bytes.size();
   }
@@ -38,6 +63,7 @@ struct Link final : DatagramSink {
   }
 
   const std::int64_t& now_ns;
+  Bottleneck& bottleneck;
   std::mt19937_64 random;
   std::int64_t delay_ns = kMillisecondNs;
   std::uint64_t jitter_ns = 1;
@@ -51,16 +77,22 @@ struct Link final : DatagramSink {
 // A sender and a publisher. Each update's source time is its sequence.
 struct FeedPath {
   explicit FeedPath(std::size_t retained_bytes = 1U << 20U, std::size_t hold_capacity = 4096,
-                    std::int64_t listen_start_ns = 0)
-      : server(options, retained_bytes),
+                    std::int64_t listen_start_ns = 0, std::size_t max_datagram_size = kDatagramSize)
+      : datagram_size(max_datagram_size),
+        server(options, retained_bytes),
         arbiter(
             kHoldNs, [] { return kStartNs; }, hold_capacity, listen_start_ns) {}
 
   // Without updates, a heartbeat.
   void send_updates(std::size_t count) {
     std::vector<Update> updates;
-    while (updates.size() != count)
-      updates.push_back(make_trade(0, static_cast<std::int64_t>(end_sequence + updates.size()), {}));
+    while (updates.size() != count) {
+      const std::uint64_t sequence = end_sequence + updates.size();
+      const std::uint64_t bits = has_random_prices ? sequence * sequence * 0x9E37'79B9'7F4A'7C15 : 0;
+      updates.push_back(make_trade(bits >> 48U, static_cast<std::int64_t>(sequence),
+                                   {.price = static_cast<std::int64_t>(bits >> 16U & 0xFFFF'FFFF),
+                                    .size = static_cast<std::uint32_t>(bits >> 8U & 0xFFFF)}));
+    }
     FeedBatch message{kStartNs, std::exchange(end_sequence, end_sequence + count), kStartNs + now_ns, 0, updates};
     do {
       const DatagramBatch batch = encoder.encode_batch(message);
@@ -118,8 +150,10 @@ struct FeedPath {
         continue;
       }
       // No later than its first copy would have arrived.
-      ASSERT_LE(message->arrival_time_ns,
-                message->feed_time_ns - kStartNs + line.delay_ns + static_cast<std::int64_t>(line.jitter_ns));
+      ASSERT_LE(message->arrival_time_ns, message->feed_time_ns - kStartNs + line.delay_ns +
+                                              static_cast<std::int64_t>(line.jitter_ns) +
+                                              downstream.get_max_delay_ns());
+      max_delay_ns = std::max(max_delay_ns, now_ns - (message->feed_time_ns - kStartNs));
       ASSERT_GE(message->first_sequence, next_sequence);
       if (message->first_sequence != next_sequence) gaps.push_back({next_sequence, message->first_sequence});
       next_sequence = message->first_sequence;
@@ -129,25 +163,30 @@ struct FeedPath {
 
   [[nodiscard]] bool is_complete() const { return next_sequence == end_sequence && gaps.empty(); }
 
+  std::size_t datagram_size;
+  bool has_random_prices = false;  // An update then takes about 10 bytes.
   std::int64_t now_ns = 0;
   EnvelopeOptions options{
       "test", std::make_shared<KeyStore>(kFeedKeyPurpose, "test", [] { return std::vector<SecretKey>(1); })};
-  Link line{now_ns};
-  Link requests{now_ns};
-  Link answers{now_ns};
+  Bottleneck downstream;
+  Bottleneck upstream;
+  Link line{now_ns, downstream};
+  Link requests{now_ns, upstream};
+  Link answers{now_ns, downstream};
 
-  FeedEncoder encoder{options, kDatagramSize, true};
+  FeedEncoder encoder{options, datagram_size, true};
   FeedRepairServer server;
   std::uint64_t end_sequence = 1;
   std::int64_t sender_resume_ns = 0;
 
   FeedDecoder decoder{options};
   LineArbiter arbiter;
-  FeedRepairClient client{options, kDatagramSize, arbiter};
+  FeedRepairClient client{options, datagram_size, arbiter};
   std::int64_t publisher_resume_ns = 0;
   std::int64_t arrival_bound_ns = 0;
   std::uint64_t next_sequence = 1;
   std::uint64_t heartbeat_sequence = 0;
+  std::int64_t max_delay_ns = 0;  // From an update's send until its release.
   std::vector<Range> gaps;
 };
 
@@ -255,7 +294,7 @@ TEST_F(FeedRepairTest, ReplayedRedirectedAndForgedRequestsGetNoRepair) {
   run_steps(10 * kMillisecondNs);
   ASSERT_TRUE(is_complete());
   const auto count_answer_bytes = [&](std::span<const std::byte> request, const Endpoint& source) {
-    Link sink(now_ns);
+    Link sink(now_ns, downstream);
     server.add_request(request, source, sink);
     while (server.has_requests()) server.send_repairs(now_ns += kStepNs);
     return sink.sent_bytes;
@@ -282,6 +321,46 @@ TEST(FeedRepair, LongHoleIsRepairedWithinTheRateLimitAlsoWhenTheHoldIsFull) {
   path.run_steps(200 * kMillisecondNs);
   EXPECT_TRUE(path.is_complete());
   EXPECT_LT(path.answers.sent_bytes, lost_bytes * 11 / 10);
+}
+
+// 2M updates/s are 20 MB/s here, and a burst 100 MB/s.
+class NarrowFeedPath : public testing::Test, protected FeedPath {
+ protected:
+  NarrowFeedPath() : FeedPath(32U << 20U, LineArbiter::kDefaultCapacity, 0, 8972) { has_random_prices = true; }
+};
+
+TEST_F(NarrowFeedPath, CatchesUpAfterABurstOfTwiceItsRateAndCarriesNothingTwice) {
+  downstream.bytes_per_second = 45'000'000;
+  run_steps(100 * kMillisecondNs, 1000);
+  run_steps(300 * kMillisecondNs, 200);
+  run_steps(10 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+  EXPECT_LT(downstream.passed_bytes, line.sent_bytes * 11 / 10);
+}
+
+TEST_F(NarrowFeedPath, StatusesThatAShortQueueDropsDoNotStallTheRepair) {
+  downstream.bytes_per_second = 45'000'000;
+  downstream.max_datagram_count = 32;
+  for (int count = 0; count < 2; ++count) {
+    run_steps(100 * kMillisecondNs, 1000);
+    run_steps(400 * kMillisecondNs, 200);
+  }
+  run_steps(10 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+  EXPECT_LT(max_delay_ns, 320 * kMillisecondNs);
+}
+
+TEST_F(NarrowFeedPath, OutageInABurstDelaysNoUpdateByTwiceItsDuration) {
+  constexpr std::int64_t kOutageNs = 30 * kMillisecondNs;
+  downstream.bytes_per_second = 110'000'000;
+  run_steps(20 * kMillisecondNs, 200);
+  line.loss_percent = 100;
+  run_steps(kOutageNs, 1000);
+  line.loss_percent = 0;
+  run_steps(70 * kMillisecondNs, 1000);
+  run_steps(200 * kMillisecondNs);
+  ASSERT_TRUE(is_complete());
+  test_support::expect_failure("narrow-feed-path", [&] { EXPECT_LT(max_delay_ns, 2 * kOutageNs); });
 }
 
 TEST(FeedRepair, LossReorderingOutagesAndPausesCauseNoGap) {

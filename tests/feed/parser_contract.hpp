@@ -127,10 +127,14 @@ inline ContractResult check_repair_server_contract(std::string datagram) {
   write_checksum(request);
   sink.datagrams.clear();
   server.add_request(request, {}, sink);
-  for (std::int64_t step = 1; step <= std::int64_t{kRetainedCount}; ++step) server.send_repairs(step * kMillisecondNs);
-  if (server.has_requests() || sink.datagrams.size() > kRetainedCount + 1) return {"an answer does not end"};
-  if (!FeedRepairCodec({kContractStream}).decode_status(sink.datagrams.back())) return {"an answer has no status"};
-  sink.datagrams.pop_back();
+  constexpr std::size_t kMaxCount = kRetainedCount + FeedRepairServer::kStatusCount;
+  for (std::int64_t step = 1; step <= std::int64_t{kMaxCount}; ++step) server.send_repairs(step * 32 * kMillisecondNs);
+  if (server.has_requests() || sink.datagrams.size() > kMaxCount) return {"an answer does not end"};
+  for (int count = 0; count < FeedRepairServer::kStatusCount; ++count) {
+    if (sink.datagrams.empty() || !FeedRepairCodec({kContractStream}).decode_status(sink.datagrams.back()))
+      return {"an answer lacks a status"};
+    sink.datagrams.pop_back();
+  }
   FeedDecoder decoder({kContractStream});
   for (FeedBatch repair; const std::vector<std::byte>& bytes : sink.datagrams) {
     if (decoder.decode_datagram(bytes, repair) != FeedDropReason::kNone) return {"a repair is malformed"};

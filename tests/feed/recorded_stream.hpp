@@ -45,8 +45,8 @@ class RecordedStream {
   static constexpr std::uint64_t kRingSlots = 1024;
 
   explicit RecordedStream(std::uint64_t seed, const std::vector<std::string>& symbols = {},
-                          std::uint64_t rotate_size_bytes = 0)
-      : rotate_size_bytes_(rotate_size_bytes) {
+                          std::uint64_t rotate_size_bytes = 0, bool is_trades_only = false)
+      : rotate_size_bytes_(rotate_size_bytes), is_trades_only_(is_trades_only) {
     start_recorder(symbols);
     start_session(seed);
   }
@@ -54,10 +54,11 @@ class RecordedStream {
   // It replaces any earlier recorder.
   void start_recorder(const std::vector<std::string>& symbols) {
     recorder_.reset();
-    recorder_ = std::make_unique<Recorder>(
-        make_subscriber_options(symbols),
-        RecordingOptions{
-            .path = get_path(), .rotate_size_bytes = rotate_size_bytes_, .read_wall_clock = read_wall_clock});
+    recorder_ = std::make_unique<Recorder>(make_subscriber_options(symbols),
+                                           RecordingOptions{.path = get_path(),
+                                                            .rotate_size_bytes = rotate_size_bytes_,
+                                                            .is_trades_only = is_trades_only_,
+                                                            .read_wall_clock = read_wall_clock});
   }
 
   // A new epoch with no instruments. Each session has its own number of them.
@@ -66,12 +67,16 @@ class RecordedStream {
                                  .instrument_count = static_cast<std::uint32_t>(3 + seed % 8),
                                  .rate = 1000,
                                  .listings_per_second = 5,
-                                 .max_listing_count = 50};
+                                 .max_listing_count = 50,
+                                 .book_depth = book_depth_};
     trace_ =
         std::make_unique<RefreshingTrace>(std::make_unique<Generator>(config), 300 * kMillisecondNs, kMaxInstruments);
     writer_.install({.epoch = {writer_.get_state().epoch.counter + 1, 1}, .feed_session_id = seed}, {},
                     {0, kMaxScheduledTimeNs, 0}, 0);
   }
+
+  // For later sessions.
+  void set_book_depth(std::uint32_t book_depth) noexcept { book_depth_ = book_depth; }
 
   void publish_updates(std::size_t count) {
     TraceBlock block(std::max(count, TraceBuffer::kMinSize));
@@ -138,6 +143,7 @@ class RecordedStream {
             .clock = read_clock};
   }
 
+  void kill_recorder() { recorder_.reset(); }
   void poll_recorder() { recorder_->poll(); }
 
   // Polls until the recorder has seen everything, and returns the file.
@@ -173,10 +179,13 @@ class RecordedStream {
                                                     .ring_slots = kRingSlots,
                                                     .max_instruments = kMaxInstruments,
                                                     .max_age_ns = kMillisecondNs,
-                                                    .user_kind_count = kMaxUserKindCount});
+                                                    .user_kind_count = kMaxUserKindCount,
+                                                    .book_depth = kMaxBookDepth});
   SegmentWriter writer_{file_.get_bytes()};
   std::unique_ptr<Trace> trace_;
+  std::uint32_t book_depth_ = 0;
   std::uint64_t rotate_size_bytes_;
+  bool is_trades_only_;
   std::unique_ptr<Recorder> recorder_;
 };
 

@@ -101,12 +101,6 @@ inline MarketState compute_state(std::span<const Update> updates) {
 
 inline constexpr std::uint32_t kLoopback = 0x7F00'0001;
 
-inline std::array<std::uint16_t, 2> find_free_ports() {
-  const SocketOptions options{.host_address = kLoopback, .local_endpoint = {kLoopback, 0}};
-  const UdpSocket first(options);
-  return {first.get_local_endpoint().port, UdpSocket(options).get_local_endpoint().port};
-}
-
 inline std::string read_file(const std::string& path) {
   std::ostringstream contents;
   contents << std::ifstream(path, std::ios::binary).rdbuf();

@@ -7,6 +7,7 @@
 #include "feed/live/line_sender.hpp"
 #include "feed/trace_helpers.hpp"
 #include "segment/feed_order.hpp"
+#include "support/free_ports.hpp"
 
 namespace furlong {
 namespace {

@@ -11,6 +11,7 @@ import sys
 import time
 from collections.abc import Callable
 from datetime import datetime, timezone
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -107,7 +108,8 @@ def run_incident(deployment: Deployment, cause: str) -> dict[str, Any]:
             "not_polling": lambda: pause_process(reader),
             "slow_reader": lambda: reader.send_signal(signal.SIGUSR1),
             "host_link": disconnect_gamma,
-            "publisher": deployment.publishers[cluster.wait_for_standby()[0]].kill,
+            # After a crash, the standby would take over within max_age.
+            "publisher": partial(deployment.publishers[cluster.wait_for_standby()[0]].send_signal, signal.SIGSTOP),
             "feed_silent": lambda: pause_process(deployment.exchange),
             "feed_late": lambda: deployment.exchange.send_signal(signal.SIGUSR1),
         }
@@ -162,7 +164,12 @@ def test_histogram_of_a_paused_reader_counts_every_update(deployment, name):
     deployment.start_daemons(updates_per_datagram=20)
     reader = deployment.start_reader(name)
     time.sleep(2)
-    pause_process(reader)
+    reader.send_signal(signal.SIGSTOP)
+    end_sequence = deployment.cluster.get_counter("gamma", "receiver", "sequence") + 4096
+    time.sleep(INCIDENT_SECONDS)
+    if name == "skipping":  # The exchange's rate depends on its CPU time.
+        wait_until(lambda: deployment.cluster.get_counter("gamma", "receiver", "sequence") > end_sequence, "a lap")
+    reader.send_signal(signal.SIGCONT)
     time.sleep(2)
     buckets = deployment.get_samples("reader_latency_seconds_bucket", "le")
     deliveries = read_pairs(reader)

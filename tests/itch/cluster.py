@@ -44,7 +44,7 @@ name = "{host.name}"
 address = "{host.address}"
 roles = {roles}
 directory = "{host.directory}"
-ring_slots = 65536
+ring_slots = {ring_slots}
 idle = "sleep"
 """
 
@@ -59,6 +59,10 @@ class Result:
 
 
 class Cluster:
+    book_depth = 0
+    ring_slots = 65536
+    reader_name = "reader.py"
+
     def __init__(self, furlong_binary: Path, handler_binary: Path, directory: Path, feed_keys: str) -> None:
         self.counts_from_arrival = feed_keys == ARRIVAL_AGES
         self.furlong_binary = furlong_binary
@@ -73,10 +77,12 @@ class Cluster:
         self.config_path = directory / "cluster.toml"
         write_key_file(directory / "cluster.key")
         host_tables = (
-            HOST_CONFIG.format(host=self.hosts[name], roles=["publisher"] if name in PUBLISHER_HOSTS else [])
+            HOST_CONFIG.format(
+                host=self.hosts[name], roles=["publisher"] * (name in PUBLISHER_HOSTS), ring_slots=self.ring_slots
+            )
             for name in READER_HOSTS
         )
-        self.config_path.write_text(CONFIG + feed_keys + "".join(host_tables))
+        self.config_path.write_text(f"book_depth = {self.book_depth}" + CONFIG + feed_keys + "".join(host_tables))
         self.links = {
             name: Link(((f"239.80.{index}.1", 26400), (f"239.80.{index}.2", 26400)))
             for index, name in enumerate(PUBLISHER_HOSTS)
@@ -89,11 +95,13 @@ class Cluster:
             self.exchange = Exchange(self.hosts["exchange"].address, links, midnight_hour * 3600 * SECOND_NS)
             call_libc("setns", own_network.fileno(), CLONE_NEWNET)
         self.handlers: dict[str, subprocess.Popen[bytes]] = {}
+        self.readers: dict[str, subprocess.Popen[bytes]] = {}
         for name in READER_HOSTS:
             role = "recovery" if name in PUBLISHER_HOSTS else "receiver"
             self.start_process(name, role, [furlong_binary, role, self.config_path, "--host", name])
-            reader_path = Path(__file__).with_name("reader.py")
-            self.start_process(name, "reader", [sys.executable, reader_path, "itch", self.hosts[name].directory])
+            reader_path = Path(__file__).with_name(self.reader_name)
+            reader_command = [sys.executable, reader_path, "itch", self.hosts[name].directory]
+            self.readers[name] = self.start_process(name, "reader", reader_command)
         self.records: dict[str, list[Record]] = {name: [] for name in READER_HOSTS}
         self.record_offsets = dict.fromkeys(READER_HOSTS, 0)
         self.fresh_times_ns: dict[tuple[str, str, str], int] = {}  # The latest, by host, symbol and field.

@@ -7,6 +7,7 @@
 #include <ctime>
 
 #include "furlong/clock.hpp"
+#include "furlong/instrument_state.hpp"
 #include "normalizer.hpp"
 #include "sequencer.hpp"
 #include "session_discovery.hpp"
@@ -74,19 +75,58 @@ TEST(NormalizerTest, OperationalHaltAndCloseOverrideTheTradingState) {
   EXPECT_EQ(apply_status('S', "E"), TradingStatus::kClosed);
 }
 
-TEST(NormalizerTest, ThrowsForAMessageThatIsTruncatedOrContradictsTheBook) {
+std::string encode_order(std::uint64_t reference, std::uint64_t price) {
+  return encode_message(
+      'A', encode_integer(reference, 8) + 'B' + encode_integer(100, 4) + "IBM     " + encode_integer(price, 4));
+}
+
+std::vector<furlong::UpdateKind> list_kinds(std::span<const furlong::Update> updates) {
+  std::vector<furlong::UpdateKind> kinds;
+  for (const furlong::Update& update : updates) kinds.push_back(update.kind);
+  return kinds;
+}
+
+TEST(NormalizerTest, ThrowsForATruncatedMessage) {
   Normalizer normalizer(0, true);
-  const std::string order =
-      encode_message('A', encode_integer(7, 8) + 'B' + encode_integer(100, 4) + "IBM     " + encode_integer(1, 4));
-  normalizer.apply_message(order);
-  const auto expect_error = [&](const std::string& message, const char* expected_text) {
-    EXPECT_THAT([&] { normalizer.apply_message(message); },
-                ThrowsMessage<std::runtime_error>(HasSubstr(expected_text)));
-  };
-  for (std::size_t size = 0; size < order.size(); ++size) expect_error(order.substr(0, size), "truncated");
-  expect_error(order, "order_reference=7 is already in the book");
-  expect_error(encode_message('D', encode_integer(8, 8)), "order_reference=8 is not in the book");
-  expect_error(encode_message('X', encode_integer(7, 8) + encode_integer(101, 4)), "share_count=101");
+  const std::string order = encode_order(7, 1);
+  for (std::size_t size = 0; size < order.size(); ++size) {
+    EXPECT_THAT([&] { normalizer.apply_message(order.substr(0, size)); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("truncated")));
+  }
+}
+
+TEST(NormalizerTest, MessageThatContradictsTheOrdersInvalidatesForTheRestOfTheSession) {
+  using enum furlong::UpdateKind;
+  constexpr std::uint8_t kOrderFields = furlong::kQuoteValid | furlong::kBookValid;
+  for (const auto& [message, expected_fields] : std::initializer_list<std::pair<std::string, int>>{
+           {encode_order(7, 1), kOrderFields},
+           {encode_message('D', encode_integer(8, 8)), kOrderFields},
+           {encode_message('U', encode_integer(8, 8)), kOrderFields},
+           {encode_message('X', encode_integer(7, 8) + encode_integer(101, 4)), kOrderFields},
+           {encode_message('E', encode_integer(8, 8) + encode_integer(1, 4)),
+            kOrderFields | furlong::kTradeValid | furlong::kVolumeValid}}) {
+    Normalizer normalizer(0, true, 2);
+    normalizer.apply_message(encode_message('R', "IBM     "));
+    normalizer.apply_message(encode_order(7, 1));
+    const std::span<const furlong::Update> updates = normalizer.apply_message(message);
+    ASSERT_THAT(list_kinds(updates), ElementsAre(kInvalidation));
+    EXPECT_EQ(updates.front().invalid_fields, expected_fields);
+    EXPECT_TRUE(normalizer.apply_message(encode_order(9, 2)).empty());
+    std::vector expected_kinds{kDefinition, kStatus};
+    if (expected_fields == kOrderFields) expected_kinds.push_back(kTradeSummary);
+    EXPECT_EQ(list_kinds(normalizer.make_snapshot()), expected_kinds);
+  }
+}
+
+TEST(NormalizerTest, NewBestPriceOfAFullBookIsOneLevel) {
+  using enum furlong::UpdateKind;
+  Normalizer normalizer(0, true, 10);
+  EXPECT_THAT(list_kinds(normalizer.apply_message(encode_message('R', "IBM     "))),
+              ElementsAre(kDefinition, kStatus, kBookReset));
+  for (std::uint64_t price = 1; price <= 12; ++price)
+    EXPECT_THAT(list_kinds(normalizer.apply_message(encode_order(price, price))), ElementsAre(kBidLevel, kQuote));
+  EXPECT_TRUE(normalizer.apply_message(encode_order(13, 1)).empty());
+  EXPECT_EQ(std::ranges::count(list_kinds(normalizer.make_snapshot()), kBidLevel), 10);
 }
 
 TEST(SessionDiscoveryTest, SessionStartDoesNotDependOnWhenTheHandlerStarts) {

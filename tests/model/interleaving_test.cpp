@@ -15,7 +15,7 @@ constexpr const char* kFirst = "AAAAAAAAaaaaaaaa11111111";
 constexpr const char* kSecond = "BBBBBBBBbbbbbbbb22222222";
 constexpr const char* kThird = "CCCCCCCCcccccccc33333333";
 
-// Far above the loads of a poll that gives up on a stopped writer.
+// Far above the loads of a poll that reaches its retry limit with a stopped writer.
 constexpr std::size_t kMaxLoadsPerPoll = 100'000;
 // The loads of a checkpoint, two entries and the first records. A subscriber with a gap first checks its segment, and
 // gets twice as many.

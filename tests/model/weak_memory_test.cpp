@@ -79,7 +79,7 @@ void restart_in_new_epoch(TestHost& host) {
   host.begin_epoch({state});
 }
 
-// Stores a quote in the next slot of the first lap without its version, as a writer that dies there does.
+// Stores a quote in the next slot of the first lap without its version, as a writer that crashes there does.
 void write_partial_slot(TestHost& host) {
   const StreamState state = host.get_writer().get_state();
   const Record record{make_distinct_quote(0, 101), state.next_sequence, state.origin_time_ns};
@@ -289,7 +289,8 @@ std::string find_violation(const OrderingSite& weakened_site) {
 }
 
 #if defined(FURLONG_HAS_LINE_GROUPS)
-// A ring of 16 slots in which the record at each position follows from that position.
+// A ring of 16 slots in which the record at each position follows from that position. It is read GroupSize at a time.
+template <std::size_t GroupSize>
 class GroupRace {
  public:
   static constexpr std::uint64_t kSlotCount = 16;
@@ -307,7 +308,7 @@ class GroupRace {
       writer_.commit();
     }
   }
-  // Stores another record's words in the next slot without their version, as a writer that dies there does.
+  // Stores another record's words in the next slot without their version, as a writer that crashes there does.
   void write_partial_slot() {
     const std::uint64_t position = writer_.get_position();
     writer_.prepare_rewrite(make_update(1000), position, 0);
@@ -323,11 +324,12 @@ class GroupRace {
     WeakMemory memory(trace.get_steps(), 0, {max_deviation_count, weakened_site});
     bool has_accepted = false;
     for (bool has_more = true; has_more;) {
-      std::array<RecordLine, kGroupSize> records;
+      std::array<RecordLine, GroupSize> records;
       bool is_valid = false;
-      has_more = memory.run_execution([&] { is_valid = read_group(records); });
+      has_more =
+          memory.run_execution([&] { is_valid = GroupSize == kGroupSize ? read_group(records) : read_quad(records); });
       has_accepted = has_accepted || is_valid;
-      for (std::uint64_t index = 0; is_valid && index < kGroupSize; ++index) {
+      for (std::uint64_t index = 0; is_valid && index < GroupSize; ++index) {
         if (!is_identical(records[index].update, make_update(position_ + index)) ||
             records[index].sequence != position_ + index)
           return true;
@@ -338,6 +340,9 @@ class GroupRace {
   }
 
  private:
+  [[nodiscard]] bool read_quad(std::span<RecordLine> records) const {
+    return Slot::read_quad(slots_.data(), position_, Slot::Lap(position_ / kSlotCount), records.data());
+  }
   [[FURLONG_AVX512]] bool read_group(std::span<RecordLine> records) const {
     LineGroup group{};
     const bool is_valid = Slot::read_group(slots_.data(), position_, Slot::Lap(position_ / kSlotCount), group);
@@ -352,31 +357,40 @@ class GroupRace {
   std::uint64_t position_;
 };
 
+template <std::size_t GroupSize>
 bool accepts_overwritten_group(const std::optional<OrderingSite>& weakened_site) {
-  GroupRace race(0);
-  race.append_records(GroupRace::kSlotCount);
-  return race.accepts_wrong_record([&] { race.append_records(3 * GroupRace::kSlotCount); }, 2, weakened_site);
+  GroupRace<GroupSize> race(0);
+  race.append_records(race.kSlotCount);
+  return race.accepts_wrong_record([&] { race.append_records(3 * race.kSlotCount); }, 2, weakened_site);
 }
 
+template <std::size_t GroupSize>
 bool accepts_partial_slot(const std::optional<OrderingSite>& weakened_site) {
-  GroupRace race(GroupRace::kSlotCount);
-  race.append_records(GroupRace::kSlotCount + kGroupSize - 2);
+  GroupRace<GroupSize> race(GroupRace<GroupSize>::kSlotCount);
+  race.append_records(race.kSlotCount + GroupSize - 2);
   race.write_partial_slot();
   const auto write = [&] {
     race.prepare_rewrite();
-    race.append_records(GroupRace::kSlotCount + kGroupSize);
+    race.append_records(race.kSlotCount + GroupSize);
   };
   return race.accepts_wrong_record(write, kExhaustive, weakened_site);
 }
 
 // Each race needs one ordering of the writer, and one of the reader.
-TEST(WeakMemory, OneVersionValidatesAGroupOfSlots) {
-  if (!can_use_line_groups()) GTEST_SKIP() << "the processor has no AVX-512";
-  for (const auto accepts_wrong_record : {accepts_overwritten_group, accepts_partial_slot}) {
+template <std::size_t GroupSize>
+void check_group_races() {
+  for (const auto accepts_wrong_record : {accepts_overwritten_group<GroupSize>, accepts_partial_slot<GroupSize>}) {
     EXPECT_FALSE(accepts_wrong_record(std::nullopt));
     EXPECT_EQ(std::ranges::count_if(find_ordering_sites(), accepts_wrong_record), 2);
   }
 }
+
+TEST(WeakMemory, OneVersionValidatesAGroupOfSlots) {
+  if (!can_use_line_groups()) GTEST_SKIP() << "the processor has no AVX-512";
+  check_group_races<kGroupSize>();
+}
+
+TEST(WeakMemory, OneVersionValidatesFourSlots) { check_group_races<LineQuad::kSize>(); }
 #endif
 
 TEST(WeakMemory, FailsWhenAnyOneOrderingIsWeakened) {

@@ -2,6 +2,7 @@
 
 #include "feed/live/line_sender.hpp"
 #include "feed/trace_helpers.hpp"
+#include "support/free_ports.hpp"
 
 namespace furlong {
 namespace {

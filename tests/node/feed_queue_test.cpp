@@ -48,7 +48,7 @@ class AdmittedFeed final : private FeedSink {
 
  private:
   void start_session(std::int64_t /*now_ns*/) noexcept override {}
-  void apply_gap(std::uint64_t next_sequence, std::int64_t /*now_ns*/) noexcept override {
+  void apply_gap(std::uint64_t next_sequence, bool /*is_local*/, std::int64_t /*now_ns*/) noexcept override {
     items.emplace_back(next_sequence, UpdateRun::Numbering::kOneEach, kNoPrice);
   }
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override {

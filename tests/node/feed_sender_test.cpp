@@ -12,6 +12,7 @@
 #include "feed/live/udp_source.hpp"
 #include "feed/trace_helpers.hpp"
 #include "feed/wall_clock.hpp"
+#include "support/free_ports.hpp"
 
 namespace furlong {
 namespace {
@@ -19,11 +20,16 @@ namespace {
 using testing::ElementsAre;
 
 #if defined(__has_feature)
-// NOLINTNEXTLINE(misc-redundant-expression): each is a constant of the build.
-constexpr bool kHasSanitizer = __has_feature(thread_sanitizer) || __has_feature(address_sanitizer);
-#elif defined(__SANITIZE_THREAD__) || defined(__SANITIZE_ADDRESS__)
+constexpr bool kHasThreadSanitizer = __has_feature(thread_sanitizer);
+constexpr bool kHasSanitizer = kHasThreadSanitizer || __has_feature(address_sanitizer);
+#elif defined(__SANITIZE_THREAD__)
+constexpr bool kHasThreadSanitizer = true;
+constexpr bool kHasSanitizer = true;
+#elif defined(__SANITIZE_ADDRESS__)
+constexpr bool kHasThreadSanitizer = false;
 constexpr bool kHasSanitizer = true;
 #else
+constexpr bool kHasThreadSanitizer = false;
 constexpr bool kHasSanitizer = false;
 #endif
 
@@ -153,7 +159,19 @@ TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfAnEventThatSpansCalls) {
   EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
 }
 
+// This stream has no books, so a level is invalid. Its replacement does not end the event.
+TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfAnEventThatHasAnInvalidUpdate) {
+  send(opening_, 0);
+  std::vector<Update> parts{make_trade(0, 0, {2, 4}), make_ask_level(0, 0, {2, 0, 0})};
+  std::ranges::for_each(parts, continue_event);
+  send(parts, 0);
+  EXPECT_EQ(result_, PublishResult::kInvalidKind);
+  EXPECT_THAT(send({opening_[1]}, kSecondNs), ElementsAre(opening_[1]));
+  EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
+}
+
 TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfTheFirstEvent) {
+  sender_.set_event_ends(EventEnds::kFlagged);
   opening_[1].flags = 0;
   send(opening_, 0);
   const std::uint64_t sequence = sender_.get_position().next_sequence;
@@ -161,6 +179,15 @@ TEST_F(FeedSenderTest, RefreshWaitsForTheEndOfTheFirstEvent) {
   EXPECT_EQ(sender_.get_position().next_sequence, sequence);
   send({make_quote(0, 0, {1, 2, 1, 1})}, 0);
   EXPECT_THAT(get_refreshed_kinds(), testing::SizeIs(4));
+}
+
+TEST_F(FeedSenderTest, FirstQuoteWithoutAnEndFlagIsAnErrorUntilTheProgramDeclaresItsEvents) {
+  Update quote = make_quote(0, 0, {1, 2, 3, 4});
+  quote.flags = 0;
+  EXPECT_EQ(sender_.send(make_definition(0, 0, make_symbol("IBM")), get_time_ns()), PublishResult::kAccepted);
+  EXPECT_EQ(sender_.send(quote, get_time_ns()), PublishResult::kUndeclaredEventEnds);
+  sender_.set_event_ends(EventEnds::kEachMessage);
+  EXPECT_EQ(send({quote}, 0).back().flags, kEndOfEventFlag);
 }
 
 TEST_F(FeedSenderTest, SymbolMovesDoNotLengthenTheRefreshCycle) {
@@ -201,13 +228,17 @@ TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {
 // With the default options. A quote's source time is its index.
 class QueuingFeedSenderTest : public FeedSenderTest {
  protected:
-  void send_quotes(std::int64_t end_index) {
-    for (; sent_count_ != end_index; ++sent_count_)
-      ASSERT_EQ(queuing_sender_->send(make_quote(0, sent_count_, {}), get_time_ns()), PublishResult::kAccepted);
+  void send_quotes(std::int64_t end_index, std::size_t quotes_per_call = 1) {
+    for (std::vector<Update> quotes(quotes_per_call); sent_count_ != end_index;) {
+      for (Update& quote : quotes) quote = make_quote(0, sent_count_++, {});
+      ASSERT_EQ(queuing_sender_->send(quotes, get_time_ns()), PublishResult::kAccepted);
+    }
   }
 
+  // The source's clock is slow, so that it does not abandon a repair while the sender's thread is descheduled.
   bool poll_quotes() {
-    const FeedBatch* const batch = source_.poll(get_time_ns());
+    constexpr std::int64_t kClockDivisor = 200;
+    const FeedBatch* const batch = source_.poll(poll_time_ns_ + (get_time_ns() - poll_time_ns_) / kClockDivisor);
     if (batch == nullptr) return false;
     EXPECT_EQ(batch->first_sequence, received_count_ + 1);
     EXPECT_GE(batch->feed_time_ns, feed_time_ns_);
@@ -220,7 +251,8 @@ class QueuingFeedSenderTest : public FeedSenderTest {
   void receive_quotes(std::int64_t end_index) {
     for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
          received_count_ != end_index && !HasFailure();) {
-      ASSERT_LT(get_time_ns(), deadline_ns);
+      ASSERT_LT(get_time_ns(), deadline_ns) << "received_count=" << received_count_
+                                            << " datagram_count=" << (*counters_)[Counter::kFeedLineADatagrams].get();
       poll_quotes();
     }
   }
@@ -232,13 +264,17 @@ class QueuingFeedSenderTest : public FeedSenderTest {
 };
 
 TEST_F(QueuingFeedSenderTest, BatchesFastCallsAndSendsTheLastWithoutAFurtherCall) {
-  send_quotes(3000);
-  receive_quotes(3000);
+  // The socket's buffer holds about 480 datagrams, and no further call would reveal its overflow.
+  for (std::int64_t end_index = 250; end_index <= 3000; end_index += 250) {
+    send_quotes(end_index);
+    receive_quotes(end_index);
+  }
+  if (kHasThreadSanitizer) return;  // A call can then take as long as a send, and is rightly sent at once.
   EXPECT_LT((*counters_)[Counter::kFeedLineADatagrams].get(), 1500U);
 }
 
 TEST_F(QueuingFeedSenderTest, RepairsAnOverflowWithoutAFurtherCall) {
-  send_quotes(300'000);
+  send_quotes(300'000, 1000);  // Under a sanitizer, single calls would outlast DatagramHistory::kMaxAgeNs.
   std::this_thread::sleep_for(std::chrono::milliseconds(20));
   while (poll_quotes() || source_.has_backlog()) continue;
   send_quotes(300'001);  // It reveals the loss.

@@ -123,12 +123,14 @@ class NodeTest : public ::testing::TestWithParam<TransportKind> {
 TEST_P(NodeTest, DeliversEveryUpdateAfterTheReceiveBufferOverflows) {
   config_.socket_buffer_bytes = 4096;
   ASSERT_NO_FATAL_FAILURE(start_cluster());
-  publish_trades(4000);
+  // Heartbeats count too. The first round fills the socket, which nobody reads, so it drops the second.
   const SharedValue& sent_bytes = publisher_->get_counters()[Counter::kLiveBytesSent];
-  for (int attempt = 0; attempt < 20'000 && sent_bytes.get() < 4000 * 24; ++attempt) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  for (int round = 0; round < 2; ++round) {
+    const std::uint64_t end_bytes = sent_bytes.get() + 4 * config_.socket_buffer_bytes;
+    publish_trades(4000);
+    for (int attempt = 0; attempt < 20'000 && sent_bytes.get() < end_bytes; ++attempt)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  publish_trades(4000);
   EXPECT_TRUE(poll_until_volume(8000));
   EXPECT_GT(receiver_->get_counters()[Counter::kUpdatesMissed].get(), 0);
 }

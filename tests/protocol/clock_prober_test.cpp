@@ -54,6 +54,18 @@ class ClockProberTest : public testing::Test, public DatagramSink {
 
 TEST_F(ClockProberTest, SendsAPairEvery100MsWhileDataIsFresh) { EXPECT_EQ(count_probes(kSecondNs, 0), 20); }
 
+// A host that has joined from a subnet has no site in the host list, and can take the index of a removed server.
+TEST_F(ClockProberTest, AppliesMinLinkDelayToNoReplyFromItsOwnSite) {
+  config.view = HostView::kSite;
+  config.hosts[0].site = "remote";
+  config.link.min_delay_ns = 7 * kMillisecondNs;
+  prober.accelerate();
+  prober.poll(epoch, true, now_ns, now_ns);
+  now_ns += 3 * config.link.min_delay_ns;  // This host's thread pauses before it reads the reply.
+  answer_probe(last_probe.value_or(ProbeMessage{}));
+  EXPECT_LE(prober.get_estimator().get_bound(now_ns).offset_ns, 0);
+}
+
 TEST_F(ClockProberTest, SendsNoPairsIfMaxAgeIsLarge) {
   config.max_age_ns = 50 * kMillisecondNs;
   count_probes(kSecondNs, 0);

@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "protocol/batch_encoder.hpp"
+#include "protocol/receiver/receiver_loop.hpp"
 #include "support/test_host.hpp"
 
 namespace furlong {
@@ -15,7 +18,8 @@ class ReceiverTest : public testing::Test, public DatagramSink {
  protected:
   ReceiverTest() { receiver.follow(kEpoch); }
 
-  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& batch) noexcept override {
+  std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override {
+    destination_addresses.insert(destination.address);
     return batch.bytes.size();
   }
 
@@ -61,6 +65,7 @@ class ReceiverTest : public testing::Test, public DatagramSink {
     }
   }
 
+  std::set<std::uint32_t> destination_addresses;
   ClusterConfig config{.stream = "test",
                        .max_instruments = 500'000,
                        .hosts = {{.address = 1, .is_publisher = true, .is_recovery = true},
@@ -75,6 +80,39 @@ class ReceiverTest : public testing::Test, public DatagramSink {
   std::int64_t poll_time_ns = 0;
 };
 
+// Its control channel is never drained.
+struct FloodedTransport final : Transport, TimeSource {
+  ReceiveResult receive(Channel channel) noexcept override {
+    if (channel == Channel::kLive) flood_call_count = 0;
+    if (channel == Channel::kControl) max_flood_call_count = std::max(max_flood_call_count, ++flood_call_count);
+    return {.is_drained = channel != Channel::kControl};
+  }
+  [[nodiscard]] bool has_spare_receive_buffer(Channel /*channel*/) const noexcept override { return has_spare_buffer; }
+  std::size_t send(const Endpoint& /*destination*/, const DatagramBatch& /*batch*/) noexcept override { return 0; }
+  void join_groups() noexcept override {}
+  void leave_groups() noexcept override {}
+  void wait_for_datagram(std::int64_t /*timeout_ns*/) noexcept override {}
+  [[nodiscard]] std::int64_t read_time_ns() const noexcept override { return 0; }
+
+  bool has_spare_buffer = true;
+  int flood_call_count = 0;  // Since the last call for live data.
+  int max_flood_call_count = 0;
+};
+
+TEST_F(ReceiverTest, ReadsLiveDataDuringAFloodOfItsControlSocket) {
+  synchronize();
+  FloodedTransport transport;
+  ReceiverLoop({config, transport, transport, counters}, receiver, receiver).poll();
+  EXPECT_EQ(transport.max_flood_call_count, 2);
+}
+
+TEST_F(ReceiverTest, ReadsLiveDataDuringASnapshotBeforeItsSocketOverflows) {
+  FloodedTransport transport;
+  transport.has_spare_buffer = false;
+  ReceiverLoop({config, transport, transport, counters}, receiver, receiver).poll();
+  EXPECT_EQ(transport.max_flood_call_count, 2);
+}
+
 TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   synchronize();
   ASSERT_TRUE(receiver.is_synchronized());
@@ -85,6 +123,19 @@ TEST_F(ReceiverTest, StatusRevealsALossOnlyAfterTheLiveSocketWasFoundEmpty) {
   EXPECT_FALSE(receiver.is_recovering());
   receiver.on_live_socket_drained(51 * kMillisecondNs);
   EXPECT_TRUE(receiver.is_recovering());
+}
+
+// A sanitizer build also checks the index of each new host's cookie.
+TEST_F(ReceiverTest, PollFollowsAHostListThatGrewSinceTheLastDatagram) {
+  config.transport = TransportKind::kUnicast;
+  Receiver unicast_receiver(context, writer);
+  unicast_receiver.follow(kEpoch);
+  for (const std::uint32_t address : {4, 5, 6}) config.hosts.push_back({.address = address});
+  config.hosts.push_back({.address = 7, .is_recovery = true});
+  ++config.host_list_version;
+  for (std::int64_t now_ns = 0; now_ns < kSecondNs; now_ns += kMillisecondNs) unicast_receiver.poll(now_ns);
+  EXPECT_EQ(destination_addresses, (std::set<std::uint32_t>{1, 2, 4, 5, 6, 7}));
+  EXPECT_NE(find_path(counters, PathKind::kRecoveryServer, 7).expected_count.get(), 0U);
 }
 
 TEST_F(ReceiverTest, UpdateIsNoOlderThanItsPredecessor) {

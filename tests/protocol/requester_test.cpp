@@ -62,5 +62,20 @@ TEST_F(RequesterTest, EndsTheSearchForARefusedUpdateAmongPeersThatAllWaitForIt) 
   EXPECT_LT(now_ns, 150 * kMillisecondNs);
 }
 
+TEST_F(RequesterTest, RepeatsALostRequestWhileItsServerAnswersLaterOnes) {
+  config.transport = TransportKind::kUnicast;
+  PeerRequester peer_requester(context, servers, queue_delay);
+  RangeSet held(16);
+  for (std::uint64_t end = 11; end < 60; ++end) {
+    const auto now_ns = static_cast<std::int64_t>(end) * 120 * kMicrosecondNs;
+    Transfer transfer{
+        {{.type = MessageType::kRepairRequest, .epoch = {1, 1}}}, held, {10, end}, kTypicalPackedUpdateSize, end};
+    peer_requester.poll(transfer, now_ns);
+    held.add({11, end});
+    if (end > 11) peer_requester.on_items(0, {end - 1, end}, true, now_ns + 50 * kMicrosecondNs);
+  }
+  EXPECT_GT(std::ranges::count(requested_ranges, 10, &Range::begin), 1);
+}
+
 }  // namespace
 }  // namespace furlong

@@ -162,6 +162,25 @@ TEST_F(ShardTest, WaitsUpToHalfOfMaxAgeAfterALongReordering) {
   EXPECT_TRUE(receiver.release_batches(now_ns + 50 * kMillisecondNs, on_batch));
 }
 
+TEST_F(ShardTest, WaitsOverHalfOfMaxAgeOnlyIfManyBatchesAreLate) {
+  const auto delay_batch = [&] {
+    const SentDatagram late_fragment = encode_batch(make_bytes(10))[0];
+    receive_fragment(encode_batch(make_bytes(10))[0]);
+    now_ns += 10 * kMillisecondNs;
+    receive_fragment(late_fragment);
+  };
+  const auto is_lost_batch_skipped_after = [&](std::int64_t delay_ns) {
+    static_cast<void>(encode_batch(make_bytes(10)));
+    receive_fragment(encode_batch(make_bytes(10))[0]);
+    return receiver.release_batches(now_ns + delay_ns, on_batch);
+  };
+  for (int count = 0; count < 1000; ++count) receive_fragment(encode_batch(make_bytes(10))[0]);
+  delay_batch();
+  EXPECT_TRUE(is_lost_batch_skipped_after(config.max_age_ns / 2));
+  for (int count = 0; count < 8; ++count) delay_batch();
+  EXPECT_FALSE(is_lost_batch_skipped_after(10 * kMillisecondNs));
+}
+
 TEST_F(ShardTest, ReleasesEachCompleteBatchOnceUnderHeavyLossAndReordering) {
   std::multiset<std::uint64_t> expected;  // Hashes.
   std::vector<SentDatagram> in_flight;
@@ -339,6 +358,15 @@ TEST_F(MembershipTest, SuddenCommonDelayDoesNotTurnALargeClusterToDirectSends) {
   rotation.reset(now_ns);
   run_for(100 * kMillisecondNs, answer_at_once);
   EXPECT_GE(run_for(kSecondNs, [](std::uint32_t) { return 300 * kMillisecondNs; }), 29);
+}
+
+TEST_F(MembershipTest, OldReceiptsOfAResumedReporterDoNotRaiseTheRoundTrip) {
+  const std::int64_t pause_start_ns = now_ns;
+  run_for(900 * kMillisecondNs, answer_at_once);
+  run_for(2 * kMillisecondNs, [](std::uint32_t) { return kLost; });  // Its socket was full.
+  for (const std::uint32_t index : get_members()) rotation.on_receipt(index + 1, pause_start_ns, now_ns);
+  run_for(100 * kMillisecondNs, answer_at_once);
+  EXPECT_EQ(rotation.get_round_trip_ns(), answer_at_once(0));
 }
 
 TEST_F(ShardTest, BatchesBecomeFewerWhileTheForwardersAreBehind) {

@@ -67,6 +67,110 @@ TEST(StandbyState, UnsequencedSessionHasNoDefaultStatusOrVolume) {
   EXPECT_EQ(fields, kDefinitionValid | kQuoteValid);
 }
 
+TEST(StandbyState, CommitsALongBacklogInSlicesForItsObserver) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 1U << 14U, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+  const std::vector updates(10'000, make_trade(0, 0, {100, 1}));
+  standby.apply_updates({.first_sequence = 1, .updates = updates}, 0);
+
+  std::vector<std::uint64_t> committed_sequences;
+  const std::function<void()> observer = [&] {
+    committed_sequences.push_back(writer.read_head().value_or(StreamState{}).next_sequence);
+  };
+  standby.set_write_observer(&observer);
+  standby.write_retained(standby.get_retained_feed().get_indexes());
+  EXPECT_EQ(committed_sequences, (std::vector<std::uint64_t>{4097, 8193}));
+  EXPECT_EQ(writer.get_state().next_sequence, 10'001U);
+}
+
+// The replay would take as long as the repair of the same updates.
+TEST(StandbyState, VerifiesARestartedSegmentWithoutReplayingTheLeadOfItsFeed) {
+  const MemorySegment segment({.max_instruments = 4, .ring_slots = 4096, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
+  const Update trade = make_trade(0, 0, {100, 1});
+  writer.append_updates(std::array{define_symbol(0, "IBM"), trade}, 0);
+  writer.commit();
+  writer.append_updates(std::vector(2000, trade), 0);
+  writer.commit();
+
+  const ClusterConfig config{.max_instruments = 4};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = 2010}});
+  standby.apply_updates({.first_sequence = 2010, .updates = std::vector(1000, trade)}, 0);
+  standby.reconcile_tables();
+  EXPECT_EQ(standby.get_pending_count(), 1000U);
+  for (int count = 0; count < 10; ++count) {
+    standby.compare_with_stream(1);
+    standby.reconcile_tables();
+    writer.append_update(trade, 0);
+    writer.commit();
+  }
+  EXPECT_TRUE(standby.is_segment_verified());
+}
+
+TEST(StandbyState, DefersTheComparisonDuringABacklogAndSkipsNothing) {
+  for (const bool does_backlog_end : {true, false}) {
+    const MemorySegment segment({.max_instruments = 4, .ring_slots = 256, .max_age_ns = kSecondNs});
+    SegmentWriter writer(segment.get_bytes());
+    writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
+    const ClusterConfig config{.max_instruments = 4};
+    StandbyState standby(config, writer, 1, false);
+    standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
+    const auto append_update = [&](const Update& own, const Update& published) {
+      standby.apply_updates({.first_sequence = writer.get_state().next_sequence, .updates = std::array{own}}, 0);
+      writer.append_update(published, 0);
+      writer.commit();
+      standby.advance_comparison(1, true);
+    };
+    append_update(define_symbol(0, "IBM"), define_symbol(0, "IBM"));
+    ASSERT_TRUE(standby.is_segment_verified());
+    const Update trade = make_trade(0, 0, {100, 1});
+    append_update(make_trade(0, 0, {101, 1}), trade);
+    for (int count = 0; count < 100; ++count) append_update(trade, trade);
+    EXPECT_FALSE(standby.get_comparator().is_diverged());
+
+    if (does_backlog_end) standby.advance_comparison(1, false);
+    for (int count = 0; count < 200 && !does_backlog_end; ++count) append_update(trade, trade);
+    EXPECT_TRUE(standby.get_comparator().is_diverged()) << "does_backlog_end=" << does_backlog_end;
+  }
+}
+
+// A search of the feed's lead for each instrument would take 10^11 steps, and end in the test's timeout.
+TEST(StandbyState, ComparesSymbolsInLinearTimeIfItsFeedHasRedefinedThemAll) {
+  constexpr std::uint32_t kInstrumentCount = 150'000;
+  const MemorySegment segment({.max_instruments = kInstrumentCount, .ring_slots = 4096, .max_age_ns = kSecondNs});
+  SegmentWriter writer(segment.get_bytes());
+  writer.install({.epoch = {1, 1}, .feed_session_id = 1}, {}, {}, 0);
+  std::vector<Update> definitions;
+  definitions.reserve(kInstrumentCount);
+  for (std::uint32_t instrument_id = 0; instrument_id < kInstrumentCount; ++instrument_id)
+    definitions.push_back(define_symbol(instrument_id, std::to_string(instrument_id)));
+  writer.append_updates(definitions, 0);
+  writer.commit();
+
+  const ClusterConfig config{.max_instruments = kInstrumentCount};
+  StandbyState standby(config, writer, 1, false);
+  standby.start_session({.position = {.session_id = 1, .next_sequence = kInstrumentCount + 1}});
+  const auto append_updates = [&](std::span<const Update> updates) {
+    standby.apply_updates({.first_sequence = standby.get_feed_position().next_sequence, .updates = updates}, 0);
+  };
+  const std::vector trades(1000, make_trade(0, 0, {100, 1}));
+  for (int count = 0; count < 700; ++count) append_updates(trades);
+  append_updates(std::span(definitions).first(kInstrumentCount - 1));
+  standby.reconcile_tables();
+  EXPECT_FALSE(standby.get_comparator().has_match());  // A new definition may have changed the id.
+
+  definitions.back().flags |= kRefreshFlag;
+  append_updates(std::span(definitions).last(1));
+  standby.reconcile_tables();
+  EXPECT_TRUE(standby.get_comparator().has_match());
+}
+
 TEST(StandbyState, CopiesNoDamagedEntry) {
   const MemorySegment segment({.max_instruments = 4, .ring_slots = 64, .max_age_ns = kSecondNs});
   SegmentWriter writer(segment.get_bytes());

@@ -18,7 +18,7 @@ TEST(StateCodec, AnyStateSurvivesARoundTripAndNoPrefixDecodes) {
     for (std::byte& byte : std::as_writable_bytes(std::span(&expected_state, 1))) {
       if (random() % 100 < round_index % 101) byte = static_cast<std::byte>(random());
     }
-    expected_state.reserved = {};
+    expected_state.book_depth %= kMaxBookDepth + 1;
     expected_state.is_defined %= 2;
     if (round_index % 3 == 0) expected_state.lost_user_kinds = 0;
     const auto expected_id = static_cast<std::uint32_t>(random() % 0xFF'FFFF);

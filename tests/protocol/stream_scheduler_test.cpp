@@ -175,7 +175,7 @@ TEST(BatchPacerTest, SpacesBatchesUntilTheRateFillsThem) {
   EXPECT_NEAR(count_batches(125, 0), 1250, 1);
   EXPECT_NEAR(count_batches(125, 50 * kMicrosecondNs), 200, 1);
   EXPECT_NEAR(count_batches(10, 50 * kMicrosecondNs), 100, 1);
-  EXPECT_NEAR(count_batches(8000, 50 * kMicrosecondNs), 1250, 10);
+  EXPECT_NEAR(count_batches(16000, 50 * kMicrosecondNs), 1250, 10);
 }
 
 }  // namespace

@@ -8,12 +8,12 @@ import furlong
 
 
 class Options(Structure):
-    _fields_ = [("stream", c_char_p), ("symbols", POINTER(c_char_p)), ("symbol_count", c_size_t),
+    _fields_ = [("struct_size", c_size_t), ("handler_size", c_size_t),
+                ("stream", c_char_p), ("symbols", POINTER(c_char_p)), ("symbol_count", c_size_t),
                 ("directory", c_char_p), ("name", c_char_p), ("max_age_ns", c_int64), ("max_lag_ns", c_int64),
                 ("replay_until_lapped", c_bool), ("wait_strategy", c_int), ("sleep_interval_ns", c_int64),
                 ("prefixes", c_void_p), ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool),
-                ("start_after_epoch", c_uint64 * 2), ("start_after_sequence", c_uint64), ("updates_only", c_bool),
-                ("struct_size", c_size_t)]
+                ("start_after_epoch", c_uint64 * 2), ("start_after_sequence", c_uint64), ("updates_only", c_bool)]
 
 
 class Delivery(Structure):
@@ -48,8 +48,9 @@ class CSubscriber:
         self.library.furlong_subscriber_get_fresh_quote.restype = c_bool
         self.poll_function = getattr(self.library, f"furlong_subscriber_{poll_name}")
         symbol_array = (c_char_p * len(symbols))(*(symbol.encode() for symbol in symbols))
-        options = Options(stream.encode(), symbol_array, len(symbols), bytes(directory), max_age_ns=max_age_ns,
-                          conflate=conflate, start_after_epoch=start_after[0], start_after_sequence=start_after[1])
+        options = Options(ctypes.sizeof(Options), ctypes.sizeof(Handler), stream.encode(), symbol_array, len(symbols),
+                          bytes(directory), max_age_ns=max_age_ns, conflate=conflate,
+                          start_after_epoch=start_after[0], start_after_sequence=start_after[1])
         self.handle = c_void_p(self.library.furlong_subscriber_open(ctypes.byref(options), None))
         assert self.handle
 

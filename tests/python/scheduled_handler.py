@@ -3,7 +3,8 @@
 Usage: scheduled_handler.py LIBRARY CONFIG HOST sequenced|rewinding|unsequenced START_NS DELAY_MS
 Unless it rewinds, it joins the feed at the current message. A line "delay MS" on standard input changes the delay of
 its feed, and "lose COUNT" loses the next messages.
-"gap 0" states a loss without a jump in the sequence, and "snapshots 0" or "snapshots 1" selects whether it loads any.
+"report 0" calls publish_feed_gap,
+"gap SEQUENCE" puts a feed gap into that message, and "snapshots 0" or "snapshots 1" selects whether it loads any.
 """
 
 import ctypes
@@ -20,6 +21,7 @@ MESSAGE_INTERVAL_NS = 1_000_000
 UPDATE_INTERVALS = {"BUSY": 1, "QUIET": 700}
 REFRESH_INTERVAL = 100  # Of an unsequenced feed, in messages.
 TRADING_STATUS = 3
+FEED_GAP_UPDATE = struct.pack("IB35x", 0, 6)
 
 
 def make_events(sequence):
@@ -46,6 +48,7 @@ class Handler:
             sys.exit(error.value.decode())
         self.is_sequenced = self.loads_snapshots = feed_kind != "unsequenced"
         self.start_ns, self.delay_ms = int(start_ns), int(delay_ms)
+        self.gap_sequence = 0
         self.next_sequence = 1 if feed_kind == "rewinding" else self.get_due_sequence()
 
     def call_library(self, name, *arguments):
@@ -59,6 +62,8 @@ class Handler:
         arrival_time_ns = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
         is_refresh_due = sequence == 1 if self.is_sequenced else sequence % REFRESH_INTERVAL == 0
         updates = make_events(sequence) + (make_state(sequence) if is_refresh_due else [])
+        if sequence == self.gap_sequence:
+            updates.append(FEED_GAP_UPDATE)
         records = ctypes.create_string_buffer(b"".join(updates))
         if self.is_sequenced:
             fields = self.start_ns, sequence, feed_time_ns, arrival_time_ns, ctypes.addressof(records), len(updates)
@@ -80,8 +85,11 @@ class Handler:
         if name == "snapshots":
             self.loads_snapshots = value == "1"
             return
+        if name == "gap":
+            self.gap_sequence = int(value)
+            return
         self.next_sequence += int(value)
-        if name == "gap" or not self.is_sequenced:
+        if name == "report" or not self.is_sequenced:
             self.call_library("publish_feed_gap")
 
     def run_until_input_ends(self):

@@ -174,7 +174,7 @@ def test_loss_that_both_handlers_state_is_a_feed_gap(handlers, hosts, interval_s
     for host in hosts:
         handlers.send_command(host, "snapshots 0")
     for host in hosts:
-        handlers.send_command(host, "gap 0")
+        handlers.send_command(host, "report 0")
         time.sleep(interval_seconds)
     handlers.run_until(lambda: "FEED_GAP" in handlers.gap_causes["gamma"])
     handlers.expect_nothing_fresh()
@@ -182,7 +182,32 @@ def test_loss_that_both_handlers_state_is_a_feed_gap(handlers, hosts, interval_s
     handlers.expect_fresh(*HOST_NAMES)
 
 
-@pytest.mark.xfail(reason="rewind-displaces-valid-stream", raises=AssertionError)
+@pytest.mark.parametrize("feed_kind", ["sequenced"])
+@pytest.mark.parametrize("late_host", ["alpha", "beta"])
+@pytest.mark.parametrize("delay_ms", [200])
+def test_loss_in_a_message_of_both_handlers_is_a_feed_gap(handlers, late_host, delay_ms):
+    handlers.start_both_handlers()
+    gap_sequence = (time.time_ns() - handlers.start_ns) // 1_000_000 + 1000
+    for host in ("alpha", "beta"):
+        handlers.send_command(host, "snapshots 0")
+        handlers.send_command(host, f"gap {gap_sequence}")
+    handlers.run_for(0.7)
+    handlers.send_command(late_host, f"delay {delay_ms}")
+    handlers.run_until(lambda: "FEED_GAP" in handlers.gap_causes["gamma"])
+    handlers.expect_nothing_fresh()
+    handlers.send_command(late_host, "delay 0")
+    handlers.send_command("beta", "snapshots 1")
+    handlers.expect_fresh(*HOST_NAMES)
+
+
+@pytest.mark.parametrize("feed_kind", ["sequenced"])
+def test_loss_that_a_handler_reports_beside_a_standby_logs_the_remedy(handlers):
+    handlers.start_both_handlers()
+    handlers.send_command("alpha", "report 0")
+    handlers.run_until(lambda: "kFeedGap" in handlers.processes["alpha"].log_path.read_text())
+    handlers.expect_fresh(*HOST_NAMES)
+
+
 @pytest.mark.parametrize("feed_kind", ["sequenced"])
 def test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid(handlers):
     handlers.start_handler("alpha")

@@ -110,3 +110,23 @@ def test_instrument_without_a_restated_status_leaves_a_batch_fresh():
     assert script.advance_clock()
     batch = script.subscriber.read_batch()
     assert batch.is_fresh() and batch.updates["bid_price"].tolist() == [furlong.NO_PRICE, 5]
+
+
+def test_book_reaches_callbacks_arrays_and_queries():
+    bids, asks = [(10, 1, 2), (9, 3, 4)], [(11, 5, 6)]
+    with ScriptedBacktest(["A"]) as script:
+        script.add_book("A", bids, asks)
+        updates = []
+        script.run_to_end(on_update=updates.append)
+        assert [update.book_reset for update in updates if update.book_reset] == [(20, 3)]
+        assert [update.level for update in updates if update.level] == bids + asks
+        assert script.subscriber.get_fresh_book(0) == furlong.Book(0, 20, tuple(bids), tuple(asks), 0)
+        script.add_book("A", [], asks)
+        script.advance_clock()
+        rows = script.subscriber.read_batch().updates
+        assert rows[["kind", "price", "size", "volume"]].tolist() == [
+            (furlong.UpdateKind.BOOK_RESET, furlong.NO_PRICE, 20, 1),
+            (furlong.UpdateKind.ASK_LEVEL, 11, 5, 6),
+        ]
+        with pytest.raises(ValueError, match="at most 20 levels"):
+            script.add_book("A", bids * 11, [])

@@ -31,3 +31,7 @@ def test_summary_counts_what_ctest_and_pytest_report(source_directory, tmp_path)
         'FAILED [python] test_has_no_fixture: failed on setup with "OSError: no port"',
         "2 passed, 3 failed, 2 skipped",
     ]
+
+    result = subprocess.run([source_directory / "scripts/summarize-tests", "--details", "python.xml"], **options)
+    assert "raise OSError('no port')" in result.stdout
+    assert "SKIPPED" not in result.stdout

@@ -4,6 +4,7 @@
 
 #include <random>
 #include <vector>
+#include "support/vector_width_test.hpp"
 
 namespace furlong {
 namespace {
@@ -88,15 +89,7 @@ TEST(RingWriter, SuccessorMakesEveryReaderSeeTheUncommittedRecords) {
   for (std::size_t position = 16; position < 32; ++position) EXPECT_EQ(keys[position], kBroadcastKey);
 }
 
-// The parameter is whether it may use AVX2.
-class RingWriterRuns : public testing::TestWithParam<bool> {
- protected:
-  void SetUp() override { is_avx2_enabled = has_avx2_ && GetParam(); }
-  void TearDown() override { is_avx2_enabled = has_avx2_; }
-
- private:
-  bool has_avx2_ = is_avx2_enabled;
-};
+using RingWriterRuns = test_support::VectorWidthTest;
 
 TEST_P(RingWriterRuns, StoreTheSameBytesAsSingleRecords) {
   const std::vector<TimedUpdate> updates = make_updates(3 * kSlotCount + 7);
@@ -167,7 +160,7 @@ TEST_P(RingWriterRuns, AreReadUpToAnyDamagedBit) {
   EXPECT_EQ(writer.get_lap(0).read_records(0, kCount, records.data()), kCount);
 }
 
-INSTANTIATE_TEST_SUITE_P(, RingWriterRuns, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(, RingWriterRuns, testing::Values(128, 256, 512));
 
 }  // namespace
 }  // namespace furlong

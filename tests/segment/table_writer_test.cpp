@@ -61,8 +61,8 @@ TEST_P(TableWriting, SharedRowsEqualThoseOfApplyUpdate) {
       record = {generate_update(random), sequence++, 0};
       if (record.update.kind == UpdateKind::kFeedGap) feed_gap = {record.sequence};
       if (!has_instrument(record.update)) continue;
-      detail::apply_update(expected[record.update.instrument_id], record.update, record.sequence, feed_gap);
-      expected_values.apply_update(record.update.instrument_id, record.update);
+      const std::uint32_t instrument_id = record.update.instrument_id;
+      expected_values.apply_update(instrument_id, expected[instrument_id], record.update, record.sequence, feed_gap);
     }
     writer_.apply_records(records);
     ASSERT_EQ(writer_.get_position(), sequence - 1);

@@ -113,6 +113,31 @@ TEST_F(CloudRecovery, RequestsNothingThatStalledForwardersDeliverLater) {
   EXPECT_EQ(cluster.get_total(Counter::kRepairUnicastBytes), 0U);
 }
 
+TEST_F(CloudRecovery, SendsTheBacklogOfAStalledPublisherWithoutLoss) {
+  for (TimedCluster::Link& link : cluster.links) link.max_queue_delay_ns = 30 * kMillisecondNs;  // Above the window.
+  Host& host = cluster.get_host(0);
+  host.sender_thread.paused_until_ns = host.server_thread.paused_until_ns = cluster.get_time_ns() + 70 * kMillisecondNs;
+  EXPECT_LT(run_at(kBurstRate, 300).p999_age_ns, 80 * kMillisecondNs);
+  // During the silence, each host has asked for the head of the stream. The backlog has 175,000 updates.
+  EXPECT_LT(cluster.get_total(Counter::kRepairUnicastBytes), kHostCount * 20'000 * TimedCluster::kUpdateSize);
+}
+
+TEST_F(CloudRecovery, SendsABurstAboveTheHostsInputWithoutLoss) {
+  run_at(2 * kBurstRate, 180);
+  EXPECT_EQ(run_at(kMeanRate, 200).live_fraction, 1);
+  EXPECT_EQ(cluster.get_total(Counter::kUpdatesMissed), 0U);
+}
+
+TEST_F(CloudRecovery, MajorityOfStalledHostsDoesNotSlowABurst) {
+  constexpr std::uint32_t kFirstStalledHost = 7;
+  for (std::uint32_t index = kFirstStalledHost; index < kHostCount; ++index) cluster.stall_host(index, kSecondNs);
+  run_at(kMeanRate, 600);
+  run_at(kBurstRate, 200);
+  const std::uint64_t next_sequence = cluster.get_host(0).get_stream_state().next_sequence;
+  for (std::uint32_t index = 1; index < kFirstStalledHost; ++index)
+    EXPECT_LT(next_sequence - cluster.get_count(index, Counter::kSequence), kBurstRate / 100) << index;
+}
+
 // Each host is stalled for 15% of the time, for 10 to 300 ms at once.
 TEST_F(CloudRecovery, RandomStallsCostNoSnapshot) {
   Random random(1);

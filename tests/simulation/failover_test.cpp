@@ -52,7 +52,7 @@ TEST_F(Failover, PrimaryThatLagsItsFeedIsReplaced) {
 }
 
 TEST_F(Failover, SurvivorMovesAboveAnEpochWhosePublisherDied) {
-  // The standby takes over on its side of a partition, with one plain host, and dies there.
+  // The standby takes over on its side of a partition, with one plain host, and crashes there.
   constexpr std::uint32_t kSide = 1U << kStandby | 1U << kFirstPlainHost;
   const std::int64_t end_ns = world_.now_ns + 150 * kMillisecondNs;
   world_.network.impair({end_ns, kSide, ~kSide, Impairment::kAll, 100});

@@ -58,6 +58,9 @@ enum class FaultKind : std::uint8_t {
   kWallClockSteps,         // Frequent steps of wall clocks, and crashes that lose a segment.
   kLongEvents,             // An event has many updates: those of a long message, or of messages in up to two items.
   kSharedPorts,  // Receivers and servers share their ports and threads with an overloaded stream. No seed draws it.
+  kBooks,        // The feed has books of up to three levels. No seed draws it.
+  kPartition,    // The stream is one of three partitions, and its feed defines symbols of the others. Nor this one.
+  kExitSignals,  // The kernel reports each crash of a publisher to its host's server. Nor this one.
 };
 
 // clang-format off
@@ -69,9 +72,9 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "probe_faults", "gap_updates", "variable_messages", "rewinds", "handler_snapshots", "partial_snapshots",
     "untimed_heartbeats", "reported_losses", "different_ids", "different_times", "paused_standby", "constant_faults",
     "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps",
-    "long_events", "shared_ports"});
+    "long_events", "shared_ports", "books", "partition", "exit_signals"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kSharedPorts) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kExitSignals) + 1);
 
 class FaultKinds {
  public:

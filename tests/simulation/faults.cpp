@@ -45,8 +45,10 @@ std::string disturb_writer(World& world, std::uint32_t host_index, std::int64_t 
   if (choice <= 2) {
     if (choice != 0) host.writer_thread.paused_until_ns = end_ns;
     if (choice != 1) host.sender_thread.paused_until_ns = end_ns;
-    if (choice != 0) host.mirror_paused_until_ns = end_ns;
-    return fmt::format("pause writer={} sender={}", choice != 0, choice != 1);
+    const bool pauses_mirror =
+        choice == 2 || (world.config.hosts[host_index].has_mirror_thread && world.random.draw_percent(50));
+    if (pauses_mirror) host.mirror_paused_until_ns = end_ns;
+    return fmt::format("pause writer={} sender={} mirror={}", choice != 0, choice != 1, pauses_mirror);
   }
   if (choice == 3) {
     host.save_segment();

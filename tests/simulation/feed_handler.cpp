@@ -44,6 +44,10 @@ std::optional<std::uint64_t> FeedHandler::find_snapshot_sequence() const {
   return progress != progress_.end() ? progress->second.snapshot_sequence : std::nullopt;
 }
 
+bool FeedHandler::has_had_gapless_table() const {
+  return progress_.at(context_.truth.feed.get_run_index()).has_had_gapless_table;
+}
+
 FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
   const FeedModel& feed = context_.truth.feed;
   const FeedRun& run = feed.get_run(item.run_index);
@@ -72,7 +76,6 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   follow_reset();
-  follow_stated_loss();
   if (withhold_item(item)) return true;
   if (!item.is_heartbeat()) is_withholding_ = false;
   if (item.has_differing_copies)
@@ -112,8 +115,17 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     poll_snapshot_channel(item, true, now_ns);
   }
   follow_reset();
-  follow_stated_loss();
   return true;
+}
+
+void FeedHandler::race_item(const FeedItem& item, std::int64_t now_ns) {
+  if (!arbiter_ || !context_.host.can_race_feed() || continues_other_run(item)) return;
+  FeedBatch batch = make_batch(item, now_ns);
+  const std::int64_t arrival_ns = batch.arrival_time_ns;
+  FeedBatch datagram;
+  if (feed_decoder_.decode_datagram(feed_encoder_.encode_batch(batch).bytes, datagram) != FeedDropReason::kNone) return;
+  datagram.arrival_time_ns = arrival_ns;
+  context_.host.race_feed(datagram);
 }
 
 void FeedHandler::record_lowest_item(const FeedItem& item) {
@@ -291,17 +303,19 @@ void FeedHandler::state_announced_loss(const FeedItem& item) {
   stated_position_ = position;
   progress_.try_emplace(item.run_index);
   context_.host.report_feed_loss();
-  followed_loss_ = position;
   forget_earlier_updates();
 }
 
-// A publisher gives its table a feed gap once it has both learned of any handler's stated loss, and reached it.
-void FeedHandler::follow_stated_loss() {
-  const FeedAdmission& admission = context_.host.get_publisher()->get_admission();
-  const FeedPosition loss{admission.get_position().session_id, admission.get_stated_sequence()};
-  if (loss.next_sequence > admission.get_position().next_sequence || std::exchange(followed_loss_, loss) == loss)
-    return;
-  if (loss.next_sequence != 0) forget_earlier_updates();
+// A standby that has copied the stream's table can lose its snapshot that way, and then asks again.
+void FeedHandler::forget_discarded_snapshot(std::uint32_t run_index) {
+  const auto progress = progress_.find(run_index);
+  if (progress == progress_.end() || !progress->second.snapshot_sequence) return;
+  const PublisherCore& publisher = *context_.host.get_publisher();
+  const StreamState& stream = context_.host.get_stream_state();
+  if (publisher.is_ready() && stream.coverage == FeedCoverage{} && stream.feed_session_id == last_session_id_ &&
+      stream.get_feed_position().next_sequence > *progress->second.snapshot_sequence)
+    progress->second.has_had_gapless_table = true;
+  if (publisher.needs_snapshot()) progress->second.snapshot_sequence.reset();
 }
 
 // The channel's snapshot is at one of the run's last items, so it can be ahead of the line or behind it. Now and then
@@ -309,11 +323,7 @@ void FeedHandler::follow_stated_loss() {
 void FeedHandler::poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns) {
   const FeedModel& feed = context_.truth.feed;
   Random& random = context_.random;
-  // A standby that has copied the stream's table discards it if their messages then differ, and asks again.
-  if (const auto progress = progress_.find(item.run_index);
-      progress != progress_.end() && context_.host.get_publisher()->needs_snapshot()) {
-    progress->second.snapshot_sequence.reset();
-  }
+  forget_discarded_snapshot(item.run_index);
   if (!has_kind(FaultKind::kHandlerSnapshots) || !item.is_true ||
       now_ns < std::max(next_snapshot_ns_, context_.truth.snapshots_suspended_until_ns) ||
       item.run_index != feed.get_run_index() || !random.draw_percent(50)) {
@@ -386,6 +396,7 @@ void FeedHandler::poll(std::int64_t now_ns) {
   }
   last_poll_ns_ = now_ns;
   if (arbiter_) drain_arbiter(local_now_ns);
+  if (last_run_index_) forget_discarded_snapshot(*last_run_index_);
   const auto progress = last_run_index_ ? progress_.find(*last_run_index_) : progress_.end();
   if (progress == progress_.end() || planted_bug_ != PlantedBug::kInventedHeartbeats) return;
   const auto& [run_index, position] = *progress;

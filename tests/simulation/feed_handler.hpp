@@ -28,6 +28,8 @@ class FeedHandler {
 
   // Returns false if the item must be offered again.
   [[nodiscard]] bool handle_item(const FeedItem& item, std::int64_t now_ns);
+  // On its arrival, before handle_item: what a LineRacer does with it.
+  void race_item(const FeedItem& item, std::int64_t now_ns);
   // These need has_repair.
   void handle_repair(FeedItem item, std::int64_t now_ns);
   void handle_repair_status(std::span<const std::byte> bytes, std::int64_t now_ns);
@@ -41,6 +43,8 @@ class FeedHandler {
   [[nodiscard]] std::optional<std::uint64_t> get_first_contiguous_index() const;
   // The position of the snapshot with which it rejoined the feed's run, unless it has missed an update since.
   [[nodiscard]] std::optional<std::uint64_t> find_snapshot_sequence() const;
+  // Since that snapshot, its publisher has been ready to continue a stream without a feed gap, so it had that table.
+  [[nodiscard]] bool has_had_gapless_table() const;
   // Makes it report a loss that no jump shows, before its next consecutive message.
   void announce_loss() { has_announced_loss_ = true; }
   // Where it last did so since a reset.
@@ -54,6 +58,7 @@ class FeedHandler {
     std::uint64_t end_index = 0;
     std::uint64_t first_contiguous_index = 0;
     std::optional<std::uint64_t> snapshot_sequence;
+    bool has_had_gapless_table = false;  // Since that snapshot.
   };
 
   [[nodiscard]] bool has_kind(FaultKind kind) const { return context_.truth.feed.get_fault_kinds().contains(kind); }
@@ -69,7 +74,7 @@ class FeedHandler {
   void lose_item(const FeedItem& item, FeedBatch batch);
   void forget_earlier_updates();
   void state_announced_loss(const FeedItem& item);
-  void follow_stated_loss();
+  void forget_discarded_snapshot(std::uint32_t run_index);
   void poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns);
   void load_snapshot(const FeedItem& item, std::uint64_t next_sequence);
   void forget_feed() {
@@ -95,7 +100,6 @@ class FeedHandler {
   std::int64_t last_poll_ns_ = 0;
   bool is_withholding_ = false;
   bool has_announced_loss_ = false;
-  FeedPosition followed_loss_;
   std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
   std::unique_ptr<FeedRepairClient> repair_client_;

@@ -87,6 +87,7 @@ void FeedLine::deliver_items(std::int64_t now_ns) {
       if (has_room) context_.truth.ages.record_arrival(context_.host_index, item);
       if (prober_) prober_->record_item(item);
       if (has_room && handler_) socket_.push_back(item);
+      if (has_room && handler_ && link == &links.back()) handler_->race_item(item, now_ns);
     }
     link->items.pop_front();
   }

@@ -54,7 +54,8 @@ class FeedModel {
   // Whether a feed gap can hide that an id has another symbol.
   [[nodiscard]] bool can_reassign_ids() const {
     using enum FaultKind;
-    return has_reused_session_ || kinds_.contains_any({kSymbolMoves, kBadUpdates, kManyBadUpdates, kDifferentIds});
+    return has_reused_session_ ||
+           kinds_.contains_any({kSymbolMoves, kBadUpdates, kManyBadUpdates, kDifferentIds, kPartition});
   }
 
   // An unsequenced handler numbers the messages from first_sequence on as 1, 2 and so on.

@@ -271,7 +271,7 @@ TEST_F(RewindingHandlers, RebuildTheStateWithoutRepeatingATrade) {
 
 class RewindingStandby : public ClusterFixture {
  protected:
-  RewindingStandby() : ClusterFixture(make_config(), {kRewinds}) {}
+  RewindingStandby() : ClusterFixture(make_config(), {kRewinds, kNoRefresh}) {}
 };
 
 TEST_F(RewindingStandby, ReplacesAStreamWithAFeedGapOnce) {

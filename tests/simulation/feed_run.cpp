@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "support/book_model.hpp"
+
 namespace furlong::simulation {
 namespace {
 
@@ -11,17 +13,29 @@ Update make_symbol_definition(std::uint32_t instrument_id, std::int64_t time_ns,
 
 }  // namespace
 
+void TrueState::apply_book_update(const Update& update) {
+  test_support::BookModel model;
+  if (book) restate_book(0, *book, [&](const Update& earlier) { model.apply_update(earlier); });
+  model.apply_update(update);
+  Book result = model.get_book();
+  result.source_time_ns = 0;
+  book = std::make_shared<const Book>(result);
+  existing_fields |= kBookField;
+}
+
 std::uint8_t TrueState::find_different_fields(const TrueState& other) const {
   unsigned fields = (status != other.status ? kStatusValid : 0U) | (quote != other.quote ? kQuoteValid : 0U) |
                     (last_trade != other.last_trade ? kTradeValid : 0U) | (volume != other.volume ? kVolumeValid : 0U);
   for (std::uint32_t index = 0; index < kUserKindCount; ++index) {
     if (user_values[index] != other.user_values[index]) fields |= get_user_field(index);
   }
+  if (book && other.book && *book != *other.book) fields |= kBookField;
   return existing_fields & (other.is_defined() ? fields | (kAllFields ^ other.existing_fields) : kAllFields);
 }
 
 std::uint8_t get_restated_fields(UpdateKind kind) {
   if (is_user_kind(kind)) return get_user_field(get_user_kind_index(kind));
+  if (is_book_kind(kind)) return kind == UpdateKind::kBookReset ? kBookField : 0;
   if (kind == UpdateKind::kQuote) return kQuoteValid;
   if (kind == UpdateKind::kTrade) return kTradeValid;
   if (kind == UpdateKind::kStatus) return kStatusValid;
@@ -99,7 +113,17 @@ Update FeedRun::draw_quote(std::uint32_t instrument_id, TrueState& state) {
   return make_quote(instrument_id, serial, state.quote);
 }
 
+Update FeedRun::draw_book_update(std::uint32_t instrument_id, TrueState& state) {
+  const BookLevel level{random_.draw(-3, 3), random_.draw_index(3), static_cast<std::uint32_t>(get_serial())};
+  Update update = (random_.draw_percent(50) ? make_bid_level : make_ask_level)(instrument_id, get_serial(), level);
+  if (!state.book || random_.draw_percent(5))
+    update = make_book_reset(instrument_id, get_serial(), {1 + random_.draw_index(kBookDepth), random_.draw_index(3)});
+  state.apply_book_update(update);
+  return update;
+}
+
 Update FeedRun::draw_market_update(std::uint32_t instrument_id, TrueState& state) {
+  if (kinds_.contains(FaultKind::kBooks) && random_.draw_percent(50)) return draw_book_update(instrument_id, state);
   const std::int64_t serial = get_serial();
   if (kinds_.contains(FaultKind::kUserKinds) && random_.draw_percent(25)) {
     const std::uint32_t kind_index = random_.draw_index(kUserKindCount);
@@ -152,6 +176,8 @@ void FeedRun::generate_bad_update(std::uint32_t symbol_index) {
   } else if (choice == 5) {  // The symbol moves to an id that no table has.
     entry.update = make_symbol_definition(bad_id, get_serial(), symbol_index);
     state = {};
+  } else if (kinds_.contains(FaultKind::kPartition)) {
+    entry.update = make_definition(ids_[symbol_index], get_serial(), Symbol{{random_.choose({'R', 'T'})}});
   } else if (entry.update.kind == UpdateKind::kStatus) {
     entry.update.payload_words[0] = 200;
   } else {
@@ -188,7 +214,8 @@ void FeedRun::generate_event() {
   } else if (state.is_defined() && draw_mistake(FaultKind::kSymbolMoves, 100)) {
     move_symbol(symbol_index);
   } else if (state.is_defined() &&
-             (draw_mistake(FaultKind::kBadUpdates, 100) || draw_mistake(FaultKind::kManyBadUpdates, 3))) {
+             (draw_mistake(FaultKind::kBadUpdates, 100) || draw_mistake(FaultKind::kManyBadUpdates, 3) ||
+              draw_mistake(FaultKind::kPartition, 30))) {
     generate_bad_update(symbol_index);
   } else {
     const Update update = draw_market_update(ids_[symbol_index], state);
@@ -210,7 +237,11 @@ void FeedRun::generate_refresh() {
   if (kinds_.contains(FaultKind::kNoRefresh) || symbol_index == suspended_symbol_index_) return;
   std::vector<Update> updates;
   restate_symbol(symbol_index, get_size(), updates);
-  for (const Update& update : updates) append_entry({update, symbol_index}, get_last_state(symbol_index));
+  for (const Update& update : updates) {
+    TrueState state = get_last_state(symbol_index);
+    if (is_book_kind(update.kind)) state.apply_book_update(update);
+    append_entry({update, symbol_index}, state);
+  }
 }
 
 void FeedRun::restate_symbol(std::uint32_t symbol_index, std::uint64_t index, std::vector<Update>& updates) const {
@@ -228,6 +259,7 @@ void FeedRun::restate_symbol(std::uint32_t symbol_index, std::uint64_t index, st
     if ((state.existing_fields & get_user_field(kind_index)) == 0) continue;
     restate_field(make_user_update(instrument_id, 0, kind_index, state.user_values[kind_index]));
   }
+  if (state.book) restate_book(instrument_id, *state.book, restate_field);
   restate_field(make_trade_summary(instrument_id, state.trade_time_ns, {state.last_trade, state.volume}));
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "furlong/book.hpp"
 #include "furlong/clock.hpp"
 #include "furlong/instrument_state.hpp"
 #include "simulation/fault_kind.hpp"
@@ -17,7 +19,9 @@ namespace furlong::simulation {
 inline constexpr std::uint32_t kUserKindCount = 2;
 inline constexpr std::uint8_t kBuiltInFields =
     kDefinitionValid | kStatusValid | kQuoteValid | kTradeValid | kVolumeValid;
-inline constexpr std::uint8_t kAllFields = 127;
+inline constexpr std::uint8_t kAllFields = 255;
+inline constexpr std::uint32_t kBookDepth = 3;
+inline constexpr std::uint8_t kBookField = 128;  // The model's validity bit.
 // The model has a validity bit for each user kind.
 [[nodiscard]] constexpr std::uint8_t get_user_field(std::uint32_t kind_index) { return 32U << kind_index; }
 // The validity bits that an update of `kind` restores.
@@ -35,7 +39,9 @@ struct TrueState {
   std::int64_t trade_time_ns = 0;
   std::uint64_t volume = 0;
   std::array<std::int64_t, kUserKindCount> user_values{};
+  std::shared_ptr<const Book> book;  // Set with kBookField. Its source time is 0.
 
+  void apply_book_update(const Update& update);
   [[nodiscard]] bool is_defined() const { return (existing_fields & kDefinitionValid) != 0; }
   // The validity bits of the fields that exist here, and are absent or have another value in `other`.
   [[nodiscard]] std::uint8_t find_different_fields(const TrueState& other) const;
@@ -145,6 +151,7 @@ class FeedRun {
     return std::int64_t{next_item_.run_index} * 10'000'000 + std::ssize(entries_) + 1;
   }
   [[nodiscard]] Update draw_quote(std::uint32_t instrument_id, TrueState& state);
+  [[nodiscard]] Update draw_book_update(std::uint32_t instrument_id, TrueState& state);
   // Applies a random quote, trade or status to `state`.
   [[nodiscard]] Update draw_market_update(std::uint32_t instrument_id, TrueState& state);
   [[nodiscard]] std::uint64_t draw_sequence();

@@ -6,7 +6,9 @@
 
 #include "protocol/streams/receiver_task.hpp"
 
+#include "os/thread_exit_signal.hpp"
 #include "protocol/peer_server.hpp"
+#include "protocol/sites/host_view.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -14,6 +16,7 @@ namespace {
 // Passes in one step. A writer can drain full queues, and a sending thread gets a few send calls.
 constexpr int kMaxWriterPassCount = 64;
 constexpr int kMaxSendingPassCount = 4;
+constexpr std::size_t kMirrorSocketCapacity = 400;
 
 std::span<std::byte> get_bytes(SegmentMemory& memory) { return std::as_writable_bytes(std::span(memory)); }
 
@@ -49,6 +52,7 @@ Host::Host(const ClusterConfig& config, std::uint32_t index, Network& network, R
            std::uint64_t first_sequence)
     : config_(config), index_(index), network_(network), random_(random), first_sequence_(first_sequence) {
   reset_clock();
+  if (HostViews::is_needed(config)) views_ = std::make_unique<HostViews>(config, index, network, *this, *counters_);
 }
 
 std::unique_ptr<SegmentProvider> Host::make_provider(std::function<void()> on_new_segment) const {
@@ -61,11 +65,16 @@ Epoch Host::get_active_epoch() const {
 
 void Host::deliver(const Packet& packet) {
   const auto deliver_to = [&](const Thread& thread, Port port, Channel channel) {
-    if (!thread.transport || packet.port != port) return;
+    if (!thread.transport || packet.port != (views_ ? views_->convert_port(port, thread.control_port) : port)) return;
     thread.transport->deliver(channel,
                               thread.shared_ports ? thread.shared_ports->add_other_datagrams(channel, packet) : packet);
   };
-  deliver_to(writer_thread, Port::kLive, Channel::kLive);
+  if (views_) views_->deliver(packet);
+  if (!mirror_racer_ || packet.live_path_index == 0) {
+    deliver_to(writer_thread, Port::kLive, Channel::kLive);
+  } else if (get_active_epoch() == Epoch{} && mirror_packets_.size() < kMirrorSocketCapacity) {
+    mirror_packets_.push_back(packet);
+  }
   if (packet.is_multicast) deliver_to(writer_thread, Port::kRepair, Channel::kRepair);
   deliver_to(writer_thread, Port::kWriter, Channel::kControl);
   deliver_to(sender_thread, forwarder_ ? Port::kRelay : Port::kSender, Channel::kControl);
@@ -74,33 +83,49 @@ void Host::deliver(const Packet& packet) {
 }
 
 HostContext Host::start_thread(Thread& thread, Port control_port) {
-  thread.transport = std::make_unique<SimulatedTransport>(network_, *this, index_, control_port);
+  thread.control_port = control_port;
+  thread.transport = std::make_unique<SimulatedTransport>(
+      network_, *this, index_, views_ ? views_->convert_port(control_port, control_port) : control_port);
   if (shares_ports && (control_port == Port::kRecovery || !config_.hosts[index_].is_publisher))
     thread.shared_ports = std::make_unique<SharedPorts>(config_, *thread.transport, *this, control_port);
-  return {config_, index_, thread.get_transport(), *counters_, random_.draw_word()};
+  const ClusterConfig& view = get_view(control_port);
+  return {view, find_host_index(view, config_.hosts[index_].address), thread.get_transport(), *counters_,
+          random_.draw_word()};
+}
+
+FeedAdmission& Host::acquire_admission() {
+  if (publisher_->is_active()) publisher_->stop_race();
+  return publisher_->get_admission();
 }
 
 void Host::publish(const FeedBatch& batch) {
-  finish_call(publisher_->get_admission().admit_batch(batch, read_time_ns()));
+  if (publisher_->is_active() && publisher_->race_batch(batch, read_time_ns()))
+    return finish_call(PublishResult::kAccepted);
+  const PublishResult result = publisher_->get_admission().admit_batch(batch, read_time_ns());
+  publisher_->start_race();
+  finish_call(result);
+}
+
+void Host::race_feed(const FeedBatch& batch) {
+  static_cast<void>(race_feed_batch(*racing_writer_, Racer::kHelper, config_, batch, read_time_ns()));
 }
 
 void Host::publish(const FeedMessage& message) {
-  finish_call(publisher_->get_admission().admit_message(message, read_time_ns()));
+  finish_call(acquire_admission().admit_message(message, read_time_ns()));
 }
 
 void Host::publish(const FeedHeartbeat& heartbeat) {
-  finish_call(publisher_->get_admission().admit_heartbeat(heartbeat, read_time_ns()));
+  finish_call(acquire_admission().admit_heartbeat(heartbeat, read_time_ns()));
 }
 
 PublishResult Host::publish(const FeedSnapshot& snapshot) {
-  const PublishResult result = publisher_->get_admission().admit_snapshot(snapshot, read_time_ns());
+  const PublishResult result = acquire_admission().admit_snapshot(snapshot, read_time_ns());
   finish_call(PublishResult::kAccepted);
   return result;
 }
 
 void Host::report_feed_loss() {
-  has_reported_loss = true;
-  publisher_->get_admission().report_loss(read_time_ns());
+  acquire_admission().report_loss(read_time_ns());
   finish_call(PublishResult::kAccepted);
 }
 
@@ -125,7 +150,8 @@ void Host::start_writer(std::int64_t now_ns) {
                                    .stream_id = get_stream_id(config_.stream),
                                    .ring_slots = config_.hosts[index_].ring_slots,
                                    .max_age_ns = config_.max_age_ns,
-                                   .user_kind_count = config_.user_kind_count};
+                                   .user_kind_count = config_.user_kind_count,
+                                   .book_depth = config_.book_depth};
     segment_ = std::make_shared<SegmentMemory>(get_segment_size(geometry) / sizeof(Page) + 1);
     initialize_segment(get_bytes(*segment_), geometry);
   }
@@ -136,10 +162,16 @@ void Host::start_writer(std::int64_t now_ns) {
   last_segment_state_ = writer.get_state();
   checked_segment_version_ = writer.get_state().get_version();
   checked_admission_ = {};
+  if (has_mirror_thread() && (config_.hosts[index_].is_publisher || !shares_ports)) {
+    racing_writer_ = std::make_unique<RacingWriter>(writer, *counters_);
+    mirror_racer_ = std::make_unique<MirrorRacer>(config_, index_, *racing_writer_);
+  }
   if (!config_.hosts[index_].is_publisher) {
-    receiver_ = std::make_unique<Receiver>(start_thread(writer_thread, Port::kWriter), writer);
+    const HostContext context = start_thread(writer_thread, Port::kWriter);
+    receiver_ = std::make_unique<Receiver>(context, writer, racing_writer_.get());
+    if (views_) views_->start_writer(context, receiver_.get(), writer);
     receiver_loop_ = std::make_unique<ReceiverLoop<Receiver>>(make_loop_context(writer_thread), *receiver_, *receiver_);
-    if (config_.transport == TransportKind::kUnicast)
+    if (context.config.transport == TransportKind::kUnicast && !context.config.is_link())
       forwarder_ = std::make_unique<Forwarder>(start_thread(sender_thread, Port::kRelay));
     return;
   }
@@ -147,8 +179,11 @@ void Host::start_writer(std::int64_t now_ns) {
                                        .get_wall_time_ns = [this] { return get_wall_time_ns(); },
                                        .first_sequence = first_sequence_,
                                        .is_feed_shared = is_feed_shared,
-                                       .is_replay = is_replay};
-  publisher_ = std::make_unique<PublisherCore>(start_thread(writer_thread, Port::kWriter), writer, options, now_ns);
+                                       .is_replay = is_replay,
+                                       .race = racing_writer_.get()};
+  const HostContext writer_context = start_thread(writer_thread, Port::kWriter);
+  publisher_ = std::make_unique<PublisherCore>(writer_context, writer, options, now_ns);
+  if (views_) views_->start_writer(writer_context, nullptr, writer);
   writer_thread.transport->before_receive = [this] { observe_epoch(); };
   const HostContext context = start_thread(sender_thread, Port::kSender);
   race_ = config_.mirror_group != 0 ? std::make_unique<PathRace>() : nullptr;
@@ -163,11 +198,17 @@ void Host::step(std::int64_t true_ns) {
   true_ns_ = true_ns;
   const std::int64_t now_ns = get_local_time_ns(true_ns);
   if (!writer_ && true_ns >= writer_start_ns_) start_writer(now_ns);
-  if (!server_ && has_server(config_, config_.hosts[index_]) && true_ns >= server_start_ns_) {
+  if (views_) views_->update_hosts();
+  if (!server_ && has_server(get_view(Port::kRecovery), config_.hosts[index_]) && true_ns >= server_start_ns_) {
     server_provider_ = make_provider();
-    server_ = std::make_unique<RecoveryServer>(start_thread(server_thread, Port::kRecovery), *server_provider_);
+    const HostContext context = start_thread(server_thread, Port::kRecovery);
+    server_ = std::make_unique<RecoveryServer>(context, *server_provider_);
+    if (views_) views_->start_server(context);
     server_loop_ = std::make_unique<RecoveryLoop>(make_loop_context(server_thread), *server_);
   }
+  // Either racer can be first.
+  const bool is_helper_first = mirror_racer_ && random_.draw_percent(50);
+  if (is_helper_first) step_mirror_racer(now_ns);
   if (true_ns >= writer_thread.paused_until_ns) {
     if (publisher_) step_publisher(now_ns);
     if (receiver_)
@@ -179,6 +220,8 @@ void Host::step(std::int64_t true_ns) {
           });
     if (receiver_) check_invariants();
   }
+  if (mirror_racer_ && !is_helper_first) step_mirror_racer(now_ns);
+  if (views_ && true_ns >= sender_thread.paused_until_ns) views_->step_gateway();
   if (forwarder_ && true_ns >= sender_thread.paused_until_ns)
     run_loop(
         sender_thread, 1, [&] { return poll_forwarder(make_loop_context(sender_thread), *forwarder_); }, [] {});
@@ -192,6 +235,14 @@ void Host::step(std::int64_t true_ns) {
     run_loop(
         server_thread, kMaxSendingPassCount, [&] { return server_loop_->poll(); },
         [&] { server_loop_->wait_for_work(); });
+  }
+}
+
+void Host::step_mirror_racer(std::int64_t now_ns) {
+  for (; true_ns_ >= mirror_paused_until_ns && !mirror_packets_.empty(); mirror_packets_.pop_front()) {
+    const Packet& packet = mirror_packets_.front();
+    mirror_racer_->on_datagrams(packet.get_batch(), packet.source, now_ns);
+    writer_thread.transport->deliver(Channel::kLive, packet);
   }
 }
 
@@ -268,12 +319,18 @@ void Host::check_invariants() {
 }
 
 void Host::stop_writer(std::int64_t restart_ns) {
+  if (racing_writer_) racing_writer_->stop_race();
   if (writer_) writer_->stop();
   crash_writer(restart_ns);
 }
 
 void Host::crash_writer(std::int64_t restart_ns) {
+  // A crash adopts nothing, unlike the destructor.
+  const SegmentMemory crashed_segment = racing_writer_ ? *segment_ : SegmentMemory{};
+  if (racing_writer_) racing_writer_->stop_race();
+  const bool is_exit_signaled = signals_exit && publisher_;
   last_position_ = get_position();
+  if (views_) views_->crash_writer();
   sender_loop_.reset();
   publisher_loop_.reset();
   receiver_loop_.reset();
@@ -282,7 +339,12 @@ void Host::crash_writer(std::int64_t restart_ns) {
   forwarder_.reset();
   publisher_.reset();
   receiver_.reset();
+  mirror_racer_.reset();
+  mirror_packets_.clear();
+  racing_writer_.reset();
   writer_.reset();
+  if (!crashed_segment.empty()) std::ranges::copy(crashed_segment, segment_->begin());
+  if (is_exit_signaled) SegmentView(get_bytes(*segment_)).get_publisher_exit_word() = ThreadExitSignal::kExited;
   writer_thread = {};
   sender_thread = {};
   mirror_paused_until_ns = 0;
@@ -292,6 +354,7 @@ void Host::crash_writer(std::int64_t restart_ns) {
 void Host::crash_server(std::int64_t restart_ns) {
   server_loop_.reset();
   server_.reset();
+  if (views_) views_->crash_server();
   server_thread = {};
   server_start_ns_ = restart_ns;
 }

@@ -1,14 +1,17 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 
 #include "protocol/delivery/sender_loop.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
+#include "protocol/racing/mirror_racer.hpp"
 #include "protocol/recovery/recovery_loop.hpp"
 #include "protocol/relay/forwarder.hpp"
 #include "simulation/feed_model.hpp"
+#include "simulation/host_views.hpp"
 #include "simulation/shared_ports.hpp"
 
 namespace furlong::simulation {
@@ -21,6 +24,7 @@ using SegmentMemory = std::vector<Page>;
 // When a thread runs, and what waits in its sockets.
 struct Thread {
   std::int64_t paused_until_ns = 0;
+  Port control_port{};
   std::unique_ptr<SimulatedTransport> transport;  // Null while its process is down.
   std::unique_ptr<SharedPorts> shared_ports;      // On `transport`, if the thread serves another stream too.
 
@@ -77,6 +81,12 @@ class Host final : public TimeSource {
   void reset_feed();
   [[nodiscard]] bool take_message_loss() { return std::exchange(loses_next_message, false); }
 
+  // Whether the helper of an active publisher runs, and reads the last feed line.
+  [[nodiscard]] bool can_race_feed() const {
+    return racing_writer_ && publisher_ && publisher_->is_active() && true_ns_ >= mirror_paused_until_ns;
+  }
+  void race_feed(const FeedBatch& batch);
+
   void stop_writer(std::int64_t restart_ns);
   void crash_writer(std::int64_t restart_ns);
   void crash_server(std::int64_t restart_ns);
@@ -87,15 +97,15 @@ class Host final : public TimeSource {
   void save_segment();
 
   Thread writer_thread;
-  Thread sender_thread;  // On a receiver's host, the one that forwards.
+  Thread sender_thread;  // On a receiver's host, the one that forwards, and a gateway's.
   Thread server_thread;
-  std::int64_t mirror_paused_until_ns = 0;  // Of the thread that a mirror_cpu adds.
+  std::int64_t mirror_paused_until_ns = 0;  // Of its mirror thread.
   std::int64_t clock_drift_ppm = 0;
   std::int64_t wall_offset_ms = 0;  // The error of its wall clock.
   bool is_feed_shared = false;
   bool is_replay = false;
-  bool has_reported_loss = false;   // Any of its handlers so far.
   bool shares_ports = false;        // Its receiver and its server do.
+  bool signals_exit = false;        // A crash of its publisher sets the segment's exit word.
   bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
   // A planted bug.
   bool requests_handovers = false;
@@ -103,13 +113,20 @@ class Host final : public TimeSource {
  private:
   class Provider;
 
+  [[nodiscard]] bool has_mirror_thread() const { return config_.hosts[index_].has_mirror_thread; }
   // Opens the thread's transport.
-  [[nodiscard]] bool has_mirror_thread() const { return config_.hosts[index_].mirror_cpu >= 0; }
   [[nodiscard]] HostContext start_thread(Thread& thread, Port control_port);
   [[nodiscard]] LoopContext make_loop_context(const Thread& thread) const {
-    return {config_, thread.get_transport(), *this, *counters_};
+    return {get_view(thread.control_port), thread.get_transport(), *this, *counters_,
+            views_ ? views_->get_observer(thread.control_port) : nullptr};
+  }
+  [[nodiscard]] const ClusterConfig& get_view(Port control_port) const {
+    return views_ ? views_->get_config(control_port) : config_;
   }
   void start_writer(std::int64_t now_ns);
+  void step_mirror_racer(std::int64_t now_ns);
+  // For a call that is not a live feed's batch.
+  [[nodiscard]] FeedAdmission& acquire_admission();
   void step_publisher(std::int64_t now_ns);
   void start_generation(void (PublisherCore::*start)(std::int64_t) noexcept);
   void finish_call(PublishResult result);
@@ -126,6 +143,7 @@ class Host final : public TimeSource {
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t true_ns_ = 0;
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
+  std::unique_ptr<HostViews> views_;  // Null without leases and sites.
   std::shared_ptr<SegmentMemory> segment_;
   std::shared_ptr<SegmentMemory> saved_segment_;
   StreamPosition last_position_;
@@ -140,6 +158,9 @@ class Host final : public TimeSource {
   std::int64_t writer_start_ns_ = 0;
   std::int64_t server_start_ns_ = 0;
   std::optional<SegmentWriter> writer_;
+  std::unique_ptr<RacingWriter> racing_writer_;
+  std::unique_ptr<MirrorRacer> mirror_racer_;
+  std::deque<Packet> mirror_packets_;  // In the socket of mirror_racer_.
   std::unique_ptr<Receiver> receiver_;
   std::unique_ptr<PublisherCore> publisher_;
   std::unique_ptr<PathRace> race_;

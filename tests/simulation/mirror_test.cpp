@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "simulation/feed_faults.hpp"
@@ -13,7 +14,7 @@ class Mirroring : public testing::Test {
   static constexpr std::uint32_t kLastHost = 4;
   static constexpr std::int64_t kForeverNs = 100 * kSecondNs;
 
-  static ClusterConfig make_config(std::int64_t max_age_ns, int mirror_cpu) {
+  static ClusterConfig make_config(std::int64_t max_age_ns, bool has_mirror_thread) {
     ClusterConfig config{.stream = "simulation", .max_instruments = 60, .max_age_ns = max_age_ns};
     config.mirror_group = config.repair_group + 1;
     config.reorder_window_updates = 4096;
@@ -23,14 +24,14 @@ class Mirroring : public testing::Test {
                               .is_publisher = index <= kStandby,
                               .is_recovery = index <= 2,
                               .ring_slots = 8192,
-                              .mirror_cpu = mirror_cpu});
+                              .has_mirror_thread = has_mirror_thread});
     }
     return config;
   }
 
   explicit Mirroring(FaultKinds kinds = {FaultKind::kUdpFeed}, std::int64_t max_age_ns = 3 * kMillisecondNs,
-                     int mirror_cpu = -1)
-      : world_(Random(1), make_config(max_age_ns, mirror_cpu), false, kinds) {}
+                     bool has_mirror_thread = false)
+      : world_(Random(1), make_config(max_age_ns, has_mirror_thread), false, kinds) {}
 
   void SetUp() override {
     world_.run_for(300 * kMillisecondNs);
@@ -179,7 +180,7 @@ TEST_F(MirroringWithALastingDifference, StandbyIsReadyOnceItsFeedHasMatchedAgain
 
 class MirroringWithTwoThreads : public Mirroring {
  protected:
-  MirroringWithTwoThreads() : Mirroring({FaultKind::kUdpFeed}, 3 * kMillisecondNs, 0) {}
+  MirroringWithTwoThreads() : Mirroring({FaultKind::kUdpFeed}, 3 * kMillisecondNs, true) {}
 };
 
 // The longer pause lets the publisher lap the paused thread.
@@ -195,6 +196,42 @@ TEST_F(MirroringWithTwoThreads, HidesAPauseOfEitherThread) {
     }
   }
   EXPECT_EQ(get_count(kPrimary, Counter::kSenderJumps), 0U);
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+// Each pause is twice max_age. One in which the feed defines an id out of order is not hidden: only the owner does.
+TEST_F(MirroringWithTwoThreads, HidesMostPausesOfEachRingsOwner) {
+  for (const std::uint32_t host_index : {kLastHost, kPrimary}) {
+    int hidden_count = 0;
+    for (int count = 0; count < 20; ++count) {
+      world_.hosts[host_index]->writer_thread.paused_until_ns = world_.now_ns + 6 * kMillisecondNs;
+      hidden_count += are_readers_undisturbed_for(8 * kMillisecondNs) ? 1 : 0;
+      world_.run_for(100 * kMillisecondNs);
+    }
+    EXPECT_GT(hidden_count, 10) << host_index;
+  }
+  EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
+}
+
+// Each thread resumes with the backlog of its own pause, at the step at which the other one is paused.
+TEST_F(MirroringWithTwoThreads, BackToBackPausesOfBothRacersCostNoUpdate) {
+  constexpr std::int64_t kPauseNs = 20 * kMillisecondNs;
+  for (const std::uint32_t host_index : {kLastHost, kPrimary}) {
+    Host& host = *world_.hosts[host_index];
+    const std::uint64_t first_mirror_count = get_count(host_index, Counter::kMirrorThreadUpdates);
+    std::array<int, 2> hidden_counts{};  // By racer.
+    for (std::size_t count = 0; count < 20; ++count) {
+      (count % 2 == 0 ? host.writer_thread.paused_until_ns : host.mirror_paused_until_ns) = world_.now_ns + kPauseNs;
+      world_.run_for(kPauseNs / 2);
+      hidden_counts[count % 2] += are_readers_undisturbed_for(kPauseNs / 2) ? 1 : 0;
+      world_.run_for(std::max(host.writer_thread.paused_until_ns, host.mirror_paused_until_ns) - world_.now_ns);
+    }
+    EXPECT_THAT(hidden_counts, testing::Each(testing::Gt(5))) << host_index;
+    EXPECT_GT(get_count(host_index, Counter::kMirrorThreadUpdates), first_mirror_count);
+    world_.run_for(100 * kMillisecondNs);
+    EXPECT_TRUE(are_readers_undisturbed_for(10 * kMillisecondNs)) << host_index;  // Also: no gap since the start.
+  }
+  EXPECT_EQ(get_count(kPrimary, Counter::kFeedGaps), 0U);
   EXPECT_EQ(world_.find_settled_epoch(), first_epoch_);
 }
 

@@ -39,6 +39,7 @@ std::size_t Network::send(std::uint32_t source_index, Port source_port, const En
     packet.bytes = std::make_shared<std::vector<std::byte>>(bytes.begin(), bytes.end());
     for (packet.host_index = 0; packet.host_index < config_.hosts.size(); ++packet.host_index) {
       if (is_multicast && packet.port == Port::kLive && packet.host_index == source_index) continue;
+      if (is_multicast && config_.hosts[packet.host_index].site != config_.hosts[source_index].site) continue;
       if (is_multicast || config_.hosts[packet.host_index].address == destination.address)
         transmit(source_index, packet);
     }

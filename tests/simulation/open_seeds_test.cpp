@@ -1,4 +1,4 @@
-// A change of the protocol or of the draws can move a seed to another path. If they all pass, sweep for new ones.
+// A change of the protocol or of the draws can move a seed to another path. If an open one passes, sweep for new ones.
 
 #include "simulation/simulation.hpp"
 #include "support/expected_failure.hpp"
@@ -6,18 +6,24 @@
 namespace furlong::simulation {
 namespace {
 
-void expect_open_seeds(std::initializer_list<std::uint64_t> seeds) {
-  test_support::expect_failure("open-sweep-seeds", [&] {
-    for (const std::uint64_t seed : seeds)
-      EXPECT_EQ(run_simulation(seed, draw_fault_kinds(seed)).violation, "") << "seed=" << seed;
-  });
-}
+class OpenSeeds : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static void expect_no_violation() {
+    EXPECT_EQ(run_simulation(GetParam(), draw_fault_kinds(GetParam())).violation, "");
+  }
+};
+class TracedSeeds : public OpenSeeds {};
 
-TEST(OpenSeeds, KeepEverySafetyPromise) { expect_open_seeds({67490849}); }
+TEST_P(OpenSeeds, KeepEveryPromise) { test_support::expect_failure("open-sweep-seeds", expect_no_violation); }
+INSTANTIATE_TEST_SUITE_P(Liveness, OpenSeeds,
+                         testing::Values(65566380, 83008258, 83013166, 101006747, 104050299, 109019942),
+                         testing::PrintToStringParamName());
 
-TEST(OpenSeeds, KeepEveryLivenessPromise) {
-  expect_open_seeds({57425959, 59693024, 61663223, 61674741, 63667795, 65566380, 65568549});
-}
+TEST_P(TracedSeeds, KeepEveryPromise) { expect_no_violation(); }
+INSTANTIATE_TEST_SUITE_P(Sweep, TracedSeeds,
+                         testing::Values(57425959, 59693024, 61663223, 61674741, 63667795, 65568549, 67490849, 83001253,
+                                         83008035, 85006154, 106015386),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace furlong::simulation

@@ -34,6 +34,11 @@ TrueState get_valid_values(const Subscriber& subscriber, InstrumentHandle instru
     values.existing_fields |= get_user_field(index);
     values.user_values[index] = value->payload.decode<std::int64_t>();
   }
+  if (std::optional<Book> book = state.has_valid(kBookValid) ? subscriber.get_last_book(instrument) : std::nullopt) {
+    book->source_time_ns = 0;
+    values.existing_fields |= kBookField;
+    values.book = std::make_shared<const Book>(*book);
+  }
   return values;
 }
 

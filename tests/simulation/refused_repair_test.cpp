@@ -82,7 +82,7 @@ TEST(RefusedRepairs, OfARootThatRepairsLaterHolesCostNoSnapshot) {
                         .transport = TransportKind::kUnicast,
                         .adjust_config = [](ClusterConfig& config) { config.hosts[0].ring_slots = 1U << 12U; }});
   for (std::int64_t outage_ms = 30; outage_ms < 60; outage_ms += 3) {
-    for (const std::uint32_t host_index : {0U, 1U})
+    for (const std::uint32_t host_index : {0U, 1U, 3U})
       cluster.get_host(host_index).server_thread.paused_until_ns = cluster.get_time_ns() + outage_ms * kMillisecondNs;
     cluster.links[2].loss_probability = 0.5;
     cluster.run_for(outage_ms * kMillisecondNs);

@@ -1,5 +1,4 @@
 #include "simulation/failover_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -34,8 +33,16 @@ TEST_P(RestartedPublishers, OneOfThemMakesReadersLiveWithinASecond) {
   world_.hosts[kPrimary]->crash_writer(world_.now_ns + 300 * kMillisecondNs);
   if (GetParam()) world_.hosts[kPrimary]->wipe_segment();
   world_.run_for(300 * kMillisecondNs);
-  test_support::expect_failure("recovery-deadline-misses",
-                               [&] { EXPECT_LT(wait_until_live(get_successor(first_epoch_)), kSecondNs); });
+  EXPECT_LT(wait_until_live(get_successor(first_epoch_)), kSecondNs) << world_.log;
+}
+
+TEST_P(RestartedPublishers, OneThatReturnsAtOnceLetsTheStandbyTakeOver) {
+  world_.hosts[kPrimary]->crash_writer(world_.now_ns + 5 * kMillisecondNs);
+  if (GetParam()) world_.hosts[kPrimary]->wipe_segment();
+  world_.run_for(1500 * kMillisecondNs);
+  expect_settled_on(kStandby);
+  EXPECT_EQ(get_total(Counter::kStepDowns), 0U) << world_.log;
+  expect_complete_state();
 }
 
 INSTANTIATE_TEST_SUITE_P(AreSegmentsWiped, RestartedPublishers, testing::Bool());

@@ -47,6 +47,7 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
     config.mirror_group = config.repair_group + 1;
   }
   if (kinds.contains(kUserKinds)) config.user_kind_count = kUserKindCount;
+  if (kinds.contains(kBooks)) config.book_depth = kBookDepth;
   config.mtu = random.choose({576U, 1500U});
   config.reorder_window_updates = random.choose({128U, 1024U, 8192U});
   // A small buffer would cause gaps in a clean failover, and would overflow at each message of a rare feed.
@@ -75,7 +76,7 @@ ClusterConfig draw_config(Random& random, bool needs_standby, FaultKinds kinds) 
                             .is_publisher = index < publisher_count,
                             .is_recovery = index < server_count,
                             .ring_slots = has_large_buffers ? 8192U : random.choose({16U, 64U, 512U, 4096U})});
-    if (has_mirror_threads) config.hosts.back().mirror_cpu = 0;
+    config.hosts.back().has_mirror_thread = has_mirror_threads;
     // Otherwise the messages of an ordinary step could lap the sender.
     if (index < publisher_count && kinds.contains(kVariableMessages))
       config.hosts.back().ring_slots = std::max<std::uint64_t>(config.hosts.back().ring_slots, 64);
@@ -251,7 +252,8 @@ std::int64_t find_last_arrival_ns(const World& world) {
 }
 
 // Waits until every reader has stayed live in one epoch for kStableNs, and then for a refresh cycle. The second counts
-// from the end of the faults, or from the one reset that they may need. Returns false after it.
+// from the end of the faults, from the one reset that they may need, or from the first snapshot that a handler loads
+// while every reader is live, which is a new gap. Returns false after it.
 bool wait_until_stable(World& world, Outcome& outcome) {
   FeedOperator& feed_operator = world.feed_operator;
   feed_operator.suspend_until(std::max(world.now_ns + kSettlingNs, find_last_arrival_ns(world) + World::kRoundTripNs));
@@ -259,11 +261,15 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   std::int64_t start_ns = world.now_ns;
   std::int64_t unstable_ns = start_ns;
   std::optional<Epoch> settled_epoch;
+  bool has_late_snapshot = false;
   while ((world.now_ns - unstable_ns < kStableNs + kRefreshCycleNs || feed_operator.is_reset_pending()) &&
          outcome.recovery_ns <= kSecondNs) {
     // After a feed gap, even a new instrument needs a refresh, so the last definitions get one more cycle.
     if (world.now_ns - unstable_ns >= kStableNs) world.feed.get_run().stop_defining();
+    const std::size_t snapshot_count = world.truth.loaded_snapshot_count;
     world.step();
+    if (settled_epoch && world.truth.loaded_snapshot_count != snapshot_count && !std::exchange(has_late_snapshot, true))
+      start_ns = world.now_ns;
     if (feed_operator.get_reset_count() > feed_reset_count + 1) {
       world.truth.report_liveness_violation("P4: one reset was not enough" + world.describe_readers());
       return false;
@@ -278,16 +284,12 @@ bool wait_until_stable(World& world, Outcome& outcome) {
   return outcome.recovery_ns <= kSecondNs;
 }
 
-bool has_stated_sequence(const World& world) {
-  return std::ranges::any_of(world.hosts, [](const auto& host) {
-    return host->get_publisher() != nullptr && host->get_publisher()->get_admission().get_stated_sequence() != 0;
-  });
-}
-
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late. So does any after a stated loss, since a restarted publisher may be unable to copy it.
+// be late. So does one from before a loss that a running handler has stated.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  const bool has_stated_loss = has_stated_sequence(world);
+  const bool has_stated_loss = std::ranges::any_of(world.feed_lines, [](const FeedLine& other) {
+    return other.get_handler() != nullptr && other.get_handler()->get_stated_position();
+  });
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
                          line.base_delay_ns - world.config.path_delay_ns <= world.config.max_age_ns / 3;
   return !world.kinds.contains(kUnsequencedFeed) &&
@@ -323,9 +325,16 @@ void check_completeness(World& world, ReaderChecker& reader) {
     if (index == 0 || !has_snapshot)
       reader.check_completeness(index, "P7: a field stays invalid although a running publisher has it");
     const std::optional<std::uint64_t> sequence = handler->find_snapshot_sequence();
-    if (sequence && index == *first_index && coverage > FeedCoverage{0, *sequence})
+    if (!sequence || index != *first_index || coverage <= FeedCoverage{0, *sequence}) continue;
+    // A standby without a gap copies a stream that has each of its fields again.
+    if (handler->has_had_gapless_table()) {
+      reader.check_completeness(run.find_index({0, *sequence}).value_or(0),
+                                "P7: a field of a standby's snapshot is invalid",
+                                get_snapshot_symbols(world.feed, *sequence));
+    } else {
       world.truth.report_liveness_violation("P7: a snapshot did not replace a less complete table" +
                                             world.describe_readers());
+    }
   }
   if (has_snapshot) {
     reader.check_completeness(run.find_index({0, coverage.complete_from}).value_or(0),
@@ -335,19 +344,16 @@ void check_completeness(World& world, ReaderChecker& reader) {
   if (!world.kinds.contains(kNoRefresh)) reader.check_completeness(0, "P7: a refreshed field is invalid");
 }
 
-// No table from before a loss that a running handler has stated may remain.
+// Once every handler has stated a loss, no table from before all of those statements may remain.
 void check_stated_losses(const World& world) {
-  // The rule of completeness trusts the publishers' stated sequences.
-  if (has_stated_sequence(world) && std::ranges::none_of(world.hosts, &Host::has_reported_loss))
-    throw std::runtime_error("P7: a publisher has a stated sequence, but no handler has stated a loss");
   const StreamPosition& stream = world.hosts.back()->get_position();
   const auto follows_gap = [&](const FeedLine& line) {
     const auto position = line.get_handler() != nullptr ? line.get_handler()->get_stated_position() : std::nullopt;
     return position && position->session_id == stream.feed_session_id &&
            position->next_sequence > stream.coverage.complete_from;
   };
-  if (std::ranges::any_of(world.feed_lines, follows_gap))
-    throw std::runtime_error("P7: a loss that a handler has stated is no feed gap");
+  if (std::ranges::all_of(world.feed_lines, follows_gap))
+    throw std::runtime_error("P7: a loss that every handler has stated is no feed gap");
 }
 
 void check_recovery(World& world, Outcome& outcome) {

@@ -101,6 +101,57 @@ TEST_F(StalledPublishersWithLargeRings, EqualStallsRarelyCauseATakeover) {
   });
 }
 
+TEST_F(StalledPublishersWithLargeRings, RestartedStandbyToleratesTheStallsOfTheActivePublisher) {
+  // Each publisher stalls for 60 ms once a second.
+  const auto stall_in_turns = [&] {
+    const std::int64_t phase_ns = world_.now_ns % kSecondNs;
+    if (phase_ns / kMillisecondNs % 500 == 150)
+      stall_host(phase_ns < 500 * kMillisecondNs ? kPrimary : kStandby, 60 * kMillisecondNs);
+  };
+  run_load(5 * kSecondNs, stall_in_turns);
+  Host& standby = *world_.hosts[1 - world_.truth.epoch_hosts.rbegin()->second];
+  const std::size_t epoch_count = world_.truth.epoch_hosts.size();
+  standby.crash_writer(world_.now_ns + 20 * kMillisecondNs);
+  standby.wipe_segment();
+  run_load(3 * kSecondNs, stall_in_turns);
+  EXPECT_TRUE(standby.get_publisher()->is_ready());
+  EXPECT_EQ(world_.truth.epoch_hosts.size(), epoch_count) << world_.log;
+}
+
+class CrashInABurst : public StalledPublishersWithLargeRings {
+ protected:
+  // Returns the time from the crash to the takeover of a standby that tolerates 200 ms outside a burst.
+  std::int64_t measure_takeover_ns(bool does_standby_lack_updates) {
+    run_load(4 * kSecondNs - world_.now_ns % kSecondNs, [&] {
+      if (world_.now_ns % kSecondNs / kMillisecondNs == 500) stall_host(kStandby, 100 * kMillisecondNs);
+    });
+    EXPECT_TRUE(world_.hosts[kPrimary]->get_publisher()->is_active());
+    if (does_standby_lack_updates) {
+      for (const Port port : {Port::kLive, Port::kRelay})
+        world_.network.impair({kNeverNs, Impairment::kAll, 1U << kStandby, 1U << static_cast<unsigned>(port), 100});
+    }
+    run_load(3 * kMillisecondNs, [] {});
+    world_.hosts[kPrimary]->crash_writer(kNeverNs);
+    world_.hosts[kPrimary]->crash_server(kNeverNs);
+    const std::int64_t crash_ns = world_.now_ns;
+    std::int64_t standby_ns = crash_ns;
+    run_load(450 * kMillisecondNs, [&] {
+      if (!world_.hosts[kStandby]->get_publisher()->is_active()) standby_ns = world_.now_ns;
+    });
+    EXPECT_TRUE(are_plain_readers_live(world_.hosts[kStandby]->get_active_epoch()));
+    EXPECT_EQ(count_gaps(), 0U);
+    return standby_ns - crash_ns;
+  }
+};
+
+TEST_F(CrashInABurst, EndsTheToleranceBeforeTheBacklogIsAsOldAsMaxAge) {
+  EXPECT_LT(measure_takeover_ns(false), 80 * kMillisecondNs);
+}
+
+TEST_F(CrashInABurst, EndsItAlsoIfTheStandbyLacksTheLastUpdates) {
+  EXPECT_LT(measure_takeover_ns(true), 80 * kMillisecondNs);
+}
+
 TEST_F(StalledPublishers, EqualPeriodicStallsCauseNoTakeover) {
   expect_takeovers_without_a_gap(0, [&] {
     stall_periodically(kPrimary);

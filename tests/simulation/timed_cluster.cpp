@@ -54,6 +54,7 @@ TimedCluster::TimedCluster(const Options& options)
       options_(options),
       config_(make_config(options)),
       network_(config_, random_) {
+  for (Link& link : site_links) link.extra_delay_ns = options.site_delay_ns;
   for (std::uint32_t index = 0; index < options.host_count; ++index) {
     Host& host = *hosts_.emplace_back(std::make_unique<Host>(config_, index, network_, random_, 1));
     host.step(0);
@@ -64,7 +65,7 @@ TimedCluster::TimedCluster(const Options& options)
   }
   updates_per_second = options.updates_per_second;
   while (update_count_ < options.instrument_count) step();
-  run_for(10 * kMillisecondNs + 30 * options.one_way_delay_ns);
+  run_for(10 * kMillisecondNs + 30 * (options.one_way_delay_ns + options.site_delay_ns));
   if (run_for(kMillisecondNs).live_fraction < 1)
     throw std::runtime_error("a host of TimedCluster is not live at the start");
 }
@@ -93,7 +94,10 @@ void TimedCluster::send_packet(Packet packet) {
 }
 
 void TimedCluster::enqueue_packet(Packet packet) {
-  Link& link = links[packet.host_index];
+  const std::string& site = config_.hosts[packet.host_index].site;
+  Link& link = site == config_.hosts[packet.source.address - kFirstAddress].site
+                   ? links[packet.host_index]
+                   : site_links[site == config_.hosts.front().site ? 1 : 0];
   const std::size_t datagram_count = (packet.bytes->size() + packet.datagram_size - 1) / packet.datagram_size;
   link.offered_size += packet.bytes->size() + datagram_count * kFrameHeaderSize;
   if (packet.is_multicast && (packet.port == Port::kLive ? link.drops_live_group : link.drops_repair_group)) return;
@@ -125,6 +129,10 @@ void TimedCluster::step() {
     for (; !uplink.packets.empty() && uplink.packets.front().delivery_ns <= now_ns_; uplink.packets.pop_front())
       enqueue_packet(std::move(uplink.packets.front()));
   }
+  for (Link& link : site_links) {
+    for (; !link.packets.empty() && link.packets.front().delivery_ns <= now_ns_; link.packets.pop_front())
+      hosts_[link.packets.front().host_index]->deliver(link.packets.front());
+  }
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     std::deque<Packet>& packets = links[index].packets;
     for (; !packets.empty() && packets.front().delivery_ns <= now_ns_; packets.pop_front()) {
@@ -139,9 +147,13 @@ TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
   Measurement measurement;
   std::vector<std::vector<std::int64_t>> ages_ns(hosts_.size());
   std::vector<double> live_counts(hosts_.size());
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 1; index < hosts_.size(); ++index) {
+    if (std::ranges::count(unmeasured_hosts, index) == 0) indexes.push_back(index);
+  }
   for (const std::int64_t start_ns = now_ns_; now_ns_ < start_ns + duration_ns;) {
     step();
-    for (std::size_t index = 1; index < hosts_.size(); ++index) {
+    for (const std::size_t index : indexes) {
       const StreamState& state = hosts_[index]->get_stream_state();
       ages_ns[index].push_back(hosts_.front()->read_time_ns() - state.origin_time_ns);
       const std::int64_t age_ns = hosts_[index]->read_time_ns() - (state.origin_time_ns + state.clock_bound.offset_ns);
@@ -152,7 +164,7 @@ TimedCluster::Measurement TimedCluster::run_for(std::int64_t duration_ns) {
       }
     }
   }
-  for (std::size_t index = 1; index < hosts_.size(); ++index) {
+  for (const std::size_t index : indexes) {
     std::vector<std::int64_t>& ages = ages_ns[index];
     const auto percentile = ages.begin() + std::ssize(ages) * 999 / 1000;
     std::ranges::nth_element(ages, percentile);

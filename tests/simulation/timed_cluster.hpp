@@ -25,6 +25,7 @@ class TimedCluster {
     std::int64_t max_age_ns = kMillisecondNs;
     TransportKind transport = TransportKind::kMulticast;
     std::function<void(ClusterConfig&)> adjust_config;  // Optional.
+    std::int64_t site_delay_ns = 0;                     // One way, between hosts of different sites.
   };
   // The switch port that leads to one host.
   struct Link {
@@ -67,8 +68,10 @@ class TimedCluster {
 
   std::vector<Link> links;  // By host index.
   std::vector<Uplink> uplinks;
+  std::array<Link, 2> site_links;  // To the other sites, and to the publisher's. They replace `links`.
   std::int64_t updates_per_second = 0;
   bool is_feed_silent = false;
+  std::vector<std::uint32_t> unmeasured_hosts;  // A Measurement leaves out these indexes.
 
  private:
   void step();

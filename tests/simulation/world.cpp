@@ -16,6 +16,10 @@ ClusterConfig set_feed_clock(ClusterConfig config, FaultKinds kinds) {
                       : is_declared                    ? FeedClock::kDeclared
                                                        : FeedClock::kProbed;
   if (kinds.contains(kSharedPorts)) config.batch_interval_ns = std::min(config.max_age_ns / 4, 2 * World::kMeanStepNs);
+  if (kinds.contains(kPartition)) {
+    config.partition_rule = PartitionRule(3, {"S", "T"});
+    config.partition_index = 1;
+  }
   return config;
 }
 
@@ -35,6 +39,7 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
     host.clock_drift_ppm = random.choose({-1, 1}) * (config.clock_drift_ppm / 2 - 1);
     host.is_feed_shared = kinds.contains(kUdpFeed);
     host.shares_ports = kinds.contains(kSharedPorts);
+    host.signals_exit = kinds.contains(kExitSignals);
     host.is_replay = kinds.contains(kReplay);
     for (std::uint32_t count = 0; count < kReadersPerHost; ++count) {
       readers.push_back(std::make_unique<ReaderChecker>(truth, host, random));

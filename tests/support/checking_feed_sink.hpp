@@ -38,9 +38,9 @@ class CheckingFeedSink final : private FeedSink {
     table_.reset(admission.get_position().session_id);
     origin_time_ns_ = kNoTimeNs;
     next_sequence_ = 1;
-    if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, now_ns);
+    if (admission.get_position().next_sequence != 1) apply_gap(admission.get_position().next_sequence, true, now_ns);
   }
-  void apply_gap(std::uint64_t next_sequence, std::int64_t /*now_ns*/) noexcept override {
+  void apply_gap(std::uint64_t next_sequence, bool /*is_local*/, std::int64_t /*now_ns*/) noexcept override {
     table_.apply(std::array{make_gap_update(next_sequence_, next_sequence)});
     advance_to(next_sequence);
   }
@@ -61,7 +61,7 @@ class CheckingFeedSink final : private FeedSink {
   }
   void load_snapshot(std::span<const Update> updates, std::int64_t /*now_ns*/) noexcept override {
     table_.reset(admission.get_position().session_id);
-    apply_gap(next_sequence_, now_ns);
+    apply_gap(next_sequence_, true, now_ns);
     for (const Update& update : updates) table_.apply(std::array{make_publishable(update, config)});
     table_.mark_handler_snapshot();
   }

@@ -381,6 +381,13 @@ class CheckingReader {
       check_answer(subscriber_.get_fresh_trade({index}), kTradeValid, state.last_trade);
       check_answer(subscriber_.get_fresh_volume({index}), kVolumeValid, state.volume);
       check_answer(subscriber_.get_fresh_trading_status({index}), kStatusValid, state.status);
+      const std::optional<Book> book = subscriber_.get_fresh_book({index});
+      const Book expected_book = is_live && state.book_depth != 0 ? epoch_->get_book(state) : Book{};
+      if (expected_book.depth != 0 && expected_book.missing_level_count == 0) {
+        check_answer(book, kBookValid, expected_book);
+      } else {
+        require(!book, "a book that is not restated yet is fresh");
+      }
       for (std::uint32_t kind_index = 0; kind_index < RandomFeed::kUserKindCount; ++kind_index) {
         const std::optional<UserValue> answer = subscriber_.get_fresh_user_value({index}, kind_index);
         if (is_live && (state.user_kinds >> kind_index & 1U) != 0) {

@@ -3,19 +3,23 @@
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 from support.envelope import write_key_file
 
 TIMEOUT_SECONDS = 30
 HOST_NAMES = ("alpha", "beta", "gamma")
-WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1))
-WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")) % WORKER_COUNT
+PORT_RANGE_SIZE = 40
+MAX_LOCKED_RANGE_COUNT = 4
+port_range_locks = []  # Those of this process's newest clusters.
 
 
 def wait_until(condition, description):
@@ -45,18 +49,33 @@ def is_process_running(process_id):
         return False
 
 
+def has_exited_after_continuing(process):
+    """Only a stopped process gets SIGCONT. It would discard the SIGSTOP that LeakSanitizer waits for at the exit."""
+    if process.poll() is not None:
+        return True
+    if Path(f"/proc/{process.pid}/stat").read_text().rpartition(") ")[2][0] == "T":
+        process.send_signal(signal.SIGCONT)
+    return False
+
+
 def find_free_base_port(port_count=11):
-    """The first of port_count consecutive ports that are free for UDP and TCP, below the ephemeral range."""
+    """The first of port_count consecutive ports that are free for UDP and TCP, below the ephemeral range.
+
+    A port is also free while its cluster starts, so an abstract socket reserves the range against other processes.
+    """
+    assert port_count <= PORT_RANGE_SIZE
     while True:
-        base_port = random.SystemRandom().randrange(21000 + 20 * WORKER_INDEX, 32000, 20 * WORKER_COUNT)
-        with ExitStack() as sockets:
-            try:
-                for port in range(base_port, base_port + port_count):
-                    for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
-                        sockets.enter_context(socket.socket(socket.AF_INET, kind)).bind(("127.0.0.1", port))
-                return base_port
-            except OSError:
-                continue
+        base_port = random.SystemRandom().randrange(21000, 32000, PORT_RANGE_SIZE)
+        with ExitStack() as sockets, suppress(OSError):
+            lock = sockets.enter_context(socket.socket(socket.AF_UNIX))
+            lock.bind(f"\0furlong-test-ports-{base_port}")
+            for port in range(base_port, base_port + port_count):
+                for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM):
+                    sockets.enter_context(socket.socket(socket.AF_INET, kind)).bind(("127.0.0.1", port))
+            port_range_locks.append(lock.dup())
+            if len(port_range_locks) > MAX_LOCKED_RANGE_COUNT:
+                port_range_locks.pop(0).close()
+            return base_port
 
 
 class LoopbackCluster:
@@ -152,16 +171,47 @@ class LoopbackCluster:
 
         return wait_until(find_pair, "a standby is ready")
 
+    def describe_exits(self):
+        """The processes that have failed or were killed, each with the end of its output."""
+        failed = (process for process in self.processes if process.poll())
+        return [f"{each.log_path.name} has exit status {each.returncode}: {read_log(each)[-400:]}" for each in failed]
+
+    def describe_state(self):
+        """For the report of a failed test: the exits, and the nonzero counters of each process."""
+        lines = self.describe_exits()
+        for directory in sorted({path.parent for path in self.directory.rglob("*.segment")}):
+            command = [self.furlong_binary, "top", "--directory", directory, "--json"]
+            result = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+            for process in json.loads(result.stdout or "[]"):
+                counters = " ".join(f"{name}={value}" for name, value in process["counters"].items() if value)
+                lines.append(f"{directory.name} {process['role']}: {counters}")
+        return "\n".join(lines)
+
+    @classmethod
+    @contextmanager
+    def open_temporary(cls, furlong_binary, example_path):
+        """Yields a cluster in a directory of its own, and then stops its processes and removes that."""
+        with tempfile.TemporaryDirectory(prefix="cli-test-", dir="/dev/shm") as directory:
+            cluster = cls(furlong_binary, example_path, Path(directory))
+            try:
+                yield cluster
+            finally:
+                cluster.stop_processes()
+
     def stop_processes(self):
         for process in self.processes:
             process.send_signal(signal.SIGINT)
-            process.send_signal(signal.SIGCONT)
-        for process in self.processes:
-            try:
-                process.wait(TIMEOUT_SECONDS)
-            finally:
+        try:
+            wait_until(lambda: all([*map(has_exited_after_continuing, self.processes)]), "every process has exited")
+        finally:
+            for process in self.processes:
                 process.kill()
-                print(process.args, process.log_path.read_text(errors="replace")[-6000:], sep="\n")
+                print(process.args, read_log(process)[-6000:], sep="\n")
+
+
+def read_log(process):
+    """The output without the price lines of `furlong tail`, which would displace its events."""
+    return re.sub(r"(?m)^\S+ +(fresh|STALE)  bid .*\n", "", process.log_path.read_text(errors="replace"))
 
 
 def wait_for_output(process, text):
@@ -171,4 +221,7 @@ def wait_for_output(process, text):
         assert text in output or not has_exited, f"the process exited without printing {text!r}: {output}"
         return text in output
 
-    wait_until(has_output, f"{process.args} prints {text!r}")
+    try:
+        wait_until(has_output, f"{process.args} prints {text!r}")
+    except AssertionError as error:
+        raise AssertionError(f"{error}; its last events: {read_log(process)[-600:]}") from None

@@ -13,10 +13,11 @@ class RandomFeed {
   static constexpr std::uint32_t kInstrumentCount = 6;
   static constexpr std::uint32_t kSymbolCount = 12;
   static constexpr std::uint32_t kUserKindCount = 4;
+  static constexpr std::uint32_t kBookDepth = 3;
 
   // One update in `disruption_interval` is a symbol change, and as many are feed gaps and invalidations.
-  RandomFeed(std::uint64_t seed, std::uint32_t disruption_interval)
-      : random_(seed), disruption_interval_(disruption_interval) {}
+  RandomFeed(std::uint64_t seed, std::uint32_t disruption_interval, bool has_books = false)
+      : random_(seed), disruption_interval_(disruption_interval), has_books_(has_books) {}
 
   // An update that can follow the last one of `epoch`.
   Update generate_update(const EpochModel& epoch) {
@@ -33,6 +34,7 @@ class RandomFeed {
     }
     if (disruption == 2) return make_invalidation(instrument_id, 0, 1 + random_() % 255);
     const auto time_ns = static_cast<std::int64_t>(random_());
+    if (has_books_ && random_() % 2 == 0) return generate_book_update(instrument_id, time_ns);
     const Trade trade{static_cast<Price>(random_()), random_()};
     switch (random_() % 16) {
       case 0:
@@ -57,8 +59,17 @@ class RandomFeed {
   }
 
  private:
+  Update generate_book_update(std::uint32_t instrument_id, std::int64_t time_ns) {
+    const auto draw_below = [&](std::uint32_t end) { return static_cast<std::uint32_t>(random_() % end); };
+    if (draw_below(10) == 0)
+      return make_book_reset(instrument_id, time_ns, {1 + draw_below(kBookDepth), draw_below(3)});
+    const BookLevel level{Price{draw_below(7)} - 3, draw_below(3) * draw_below(1000), draw_below(UINT32_MAX)};
+    return (draw_below(2) == 0 ? make_bid_level : make_ask_level)(instrument_id, time_ns, level);
+  }
+
   std::mt19937_64 random_;
   std::uint32_t disruption_interval_;
+  bool has_books_;
 };
 
 }  // namespace furlong::test_support

@@ -11,6 +11,7 @@
 #include "furlong/instrument_state.hpp"
 #include "segment/former_symbol.hpp"
 #include "segment/stream_state.hpp"
+#include "support/book_model.hpp"
 
 // A reference model of a stream. It shares no logic with the product: it keeps every state that an
 // instrument has had, and invalidates eagerly at a feed gap.
@@ -32,7 +33,7 @@ class EpochModel {
     events_.push_back({.origin_time_ns = start_time_ns, .next_feed_sequence = 1 + initial_states.size()});
     for (InstrumentState& state : initial_states) {
       state.sequence = 0;
-      state.user_kinds = state.lost_user_kinds = 0;
+      state.user_kinds = state.lost_user_kinds = state.book_depth = 0;
       histories_.push_back({{0, state}});
     }
   }
@@ -100,6 +101,19 @@ class EpochModel {
         return {update.source_time_ns, update.user_payload};
       }
     }
+  }
+  // For a state that has a book_depth.
+  [[nodiscard]] Book get_book(const InstrumentState& state) const {
+    const auto& history = histories_[get_event(state.sequence).update.instrument_id];
+    const auto end = std::ranges::upper_bound(history, state.sequence, {}, &Version::sequence);
+    auto version = std::prev(end);
+    while (get_event(version->sequence).update.kind != UpdateKind::kBookReset) --version;
+    BookModel model;
+    for (; version != end; ++version) {
+      if (const Update& update = get_event(version->sequence).update; is_book_kind(update.kind))
+        model.apply_update(update);
+    }
+    return model.get_book();
   }
   [[nodiscard]] std::vector<FormerSymbol> get_former_symbols(std::uint64_t sequence) const {
     return {former_symbols_.begin(), std::ranges::upper_bound(former_symbols_, sequence, {}, &FormerSymbol::sequence)};
@@ -169,6 +183,13 @@ class EpochModel {
       case UpdateKind::kStatus:
         state.status = update.status;
         state.valid_fields |= kStatusValid;
+        break;
+      case UpdateKind::kBookReset:
+        state.book_depth = static_cast<std::uint8_t>(update.book_reset.depth);
+        state.valid_fields |= kBookValid;
+        break;
+      case UpdateKind::kBidLevel:
+      case UpdateKind::kAskLevel:
         break;
       default:
         if (!state.has_valid(kUserValuesValid)) state.lost_user_kinds |= std::exchange(state.user_kinds, 0);

@@ -77,12 +77,17 @@ class ModelWriter {
                                   .instrument_count = table.size(),
                                   .former_symbol_count = former_symbols.size(),
                                   .open_event_sequence = event.open_event_sequence};
-    detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count);
+    detail::UserValueTable values(table.size(), writer_.get_geometry().user_kind_count,
+                                  writer_.get_geometry().book_depth);
     for (std::size_t index = 0; index < table.size(); ++index) {
       for (std::uint32_t kind_index = 0; kind_index < values.get_kind_count(); ++kind_index) {
         if ((table[index].user_kinds >> kind_index & 1U) == 0) continue;
         values.open_row(index)[kind_index] = epoch.get_user_value(table[index], kind_index);
       }
+      if (table[index].book_depth == 0) continue;
+      restate_book(0, epoch.get_book(table[index]), [&](const Update& update) {
+        values.get_books().apply_update(index, table[index].book_depth, update);
+      });
     }
     for (const FormerSymbol& former : former_symbols) table.push_back(former.to_entry());
     writer_.install(position, table, {0, -kNoTimeNs, 0}, 0, {}, values);

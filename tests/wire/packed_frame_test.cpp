@@ -208,6 +208,35 @@ TEST_P(PackedFrameTest, GeneratedFeedTakesUnderNineBytes) {
     EXPECT_LT(expect_round_trip(std::span(records).subspan(begin, 20'000)), 9) << "begin=" << begin;
 }
 
+TEST_P(PackedFrameTest, GeneratedBooksTakeUnderTenBytes) {
+  Generator generator({.instrument_count = 4000, .rate = 1e7, .book_depth = 10});
+  TraceBlock block;
+  ASSERT_TRUE(read_block(generator, block, 200'000));
+  std::size_t index = 0;
+  const Records records = make_records(block.updates.size(), [&] { return block.updates[index++]; });
+  expect_round_trip(std::span(records).first(140'000));  // The opening, after which the layout adapts.
+  EXPECT_LT(expect_round_trip(std::span(records).subspan(140'000)), 10);
+}
+
+TEST_P(PackedFrameTest, LevelsKeepEveryFlagAndAreCompactInARefresh) {
+  const auto make_records_with_flags = [&](auto draw_flags) {
+    return make_records(5000, [&] {
+      Update update = (random() % 2 == 0 ? make_bid_level : make_ask_level)(1, kTimeNs, {kPriceScale, 137, 5});
+      update.flags = draw_flags(update);
+      update.reserved = draw_bits(1);
+      return update;
+    });
+  };
+  expect_round_trip(make_records_with_flags([&](Update& update) {
+    update.kind = static_cast<UpdateKind>(draw_bits(5));
+    return draw_bits(5);
+  }));
+  constexpr std::array kFlags{0, 1, kRefreshFlag | kEndOfEventFlag, kRefreshFlag | kRefreshInEventFlag};
+  const Records records = make_records_with_flags([&](const Update&) { return kFlags[draw_bits(2)]; });
+  expect_round_trip(records);
+  EXPECT_EQ(decode_frame(encode_frame(encoder, records, kCapacity)), FrameStatus::kCompact);
+}
+
 TEST_P(PackedFrameTest, DivisorsFollowTheData) {
   for (const auto& [tick, lot] : std::initializer_list<std::pair<Price, std::uint32_t>>{
            {10'000'000, 100}, {1, 1}, {250'000'000, 10}, {7'812'500, 1000}, {5 * kPriceScale, 25}, {100'000, 1}}) {
@@ -302,8 +331,10 @@ TEST_P(PackedFrameTest, DamagedFrameIsRefusedOrDecodesAsWithThePortableCodec) {
         ASSERT_TRUE(is_identical(update, expected[index].update));
         ASSERT_EQ(decoded[index].origin_time_ns, expected[index].origin_time_ns);
         ASSERT_TRUE(status == FrameStatus::kIdOverLimit || update.instrument_id < 1U << 24U);
-        ASSERT_TRUE(status != FrameStatus::kCompact || update.kind == UpdateKind::kQuote ||
-                    update.kind == UpdateKind::kTrade);
+        const bool is_extended = std::ranges::binary_search(decoder.get_extended_indexes(), index);
+        ASSERT_TRUE(status != FrameStatus::kCompact || !is_extended);
+        ASSERT_TRUE(is_extended || update.kind == UpdateKind::kQuote || update.kind == UpdateKind::kTrade ||
+                    is_level_kind(update.kind));
       }
     }
   }

@@ -73,6 +73,7 @@ inline void prefetch_fields(const InstrumentState& state, UpdateKind kind, Prefe
   std::uint8_t expected_fields = kDefinitionValid | kStatusValid | kVolumeValid;
   if (state.quote != InstrumentState{}.quote) expected_fields |= kQuoteValid;
   if (state.last_trade.price != kNoPrice) expected_fields |= kTradeValid;
+  if (state.book_depth != 0) expected_fields |= kBookValid;
   if (state.user_kinds != 0) expected_fields |= kUserValuesValid;
   return (expected_fields & ~get_valid_fields(state, gap)) != 0 || state.lost_user_kinds != 0;
 }
@@ -131,6 +132,7 @@ template <typename Store = PlainStore>
       store(state.trade_time_ns, kEmpty.trade_time_ns);
       store(state.volume, kEmpty.volume);
       store(state.symbol, update.symbol);
+      if (state.book_depth != 0) store(state.book_depth, kEmpty.book_depth);
       if (state.user_kinds != 0) store(state.user_kinds, kEmpty.user_kinds);
       if (state.lost_user_kinds != 0) store(state.lost_user_kinds, kEmpty.lost_user_kinds);
       // After a feed gap this may be the refresh of an instrument whose halt and trades were missed.
@@ -143,6 +145,9 @@ template <typename Store = PlainStore>
     valid_fields |= kDefinitionValid;
   } else if (update.kind == UpdateKind::kInvalidation) {
     valid_fields &= ~update.invalid_fields;
+  } else if (update.kind == UpdateKind::kBookReset) {
+    store(state.book_depth, static_cast<std::uint8_t>(std::min(update.book_reset.depth, kMaxBookDepth)));
+    valid_fields |= kBookValid;
   } else if (is_user_kind(update.kind)) {
     const unsigned valid_kinds =
         ((valid_fields & kUserValuesValid) != 0 ? state.user_kinds : 0) | 1U << get_user_kind_index(update.kind);

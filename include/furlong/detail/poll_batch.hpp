@@ -16,7 +16,20 @@
 // the handler. Not part of the public API.
 namespace furlong::detail {
 
-enum class PollStep : std::uint8_t { kDone, kUpdates, kEventEnd, kChange, kGap, kSnapshot, kStatus, kPastUpdate };
+enum class PollStep : std::uint8_t {
+  kDone,
+  kUpdates,
+  kEventEnd,
+  kChange,
+  kGap,
+  kSnapshot,
+  kStatus,
+  kPastUpdate,
+  // Only with several partitions, where the first two take the place of kStatus.
+  kPartitionStatus,
+  kCombinedStatus,
+  kNextPartition,  // Precedes the poll of each partition, if Subscriber::reports_next_partition_ is set.
+};
 
 // What remains of a call of poll_pending.
 struct PendingWork {
@@ -99,7 +112,7 @@ struct PollBatch {
 
   SubscribedInstrument* instruments = nullptr;  // Indexed by handle.
   UserValueTable* user_values =
-      nullptr;  // The same. Null if the stream has no user-defined kinds, or after a failed snapshot.
+      nullptr;  // The same. Null if the stream has neither user-defined kinds nor books, or after a failed snapshot.
   // A bit for each handle, or null for all. The state of a handle without its bit is undefined.
   const std::uint64_t* followed_words = nullptr;
   std::uint32_t instrument_count = 0;
@@ -109,7 +122,11 @@ struct PollBatch {
   std::uint32_t visible_count = 0;  // So do `sequence` and queries: the delivered updates and the rest of their event.
   std::uint32_t end_update_index = 0;  // Of the updates that a kUpdates step delivers.
   std::uint32_t update_count = 0;
+  std::uint32_t partition = 0;
+  // If it is set, the program gets these copies of a kUpdates step's updates, which have the program's handles.
+  const DeliveredUpdate* translated_updates = nullptr;
   Status status = Status::kStale;
+  std::uint8_t sharing_count = 1;  // The partitions that share the subscriber's thread, and so a poll's time.
   bool is_conflating = false;
   bool is_updates_only = false;
   bool has_states = true;  // False with is_updates_only, from the first update after a snapshot.
@@ -221,12 +238,33 @@ struct PollBatch {
       }
       return;
     }
+    if (user_values != nullptr) return advance_states_and_values(delivered);
     for (const PendingUpdate& pending : delivered) {
       apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
     }
-    if (user_values == nullptr) return;
-    for (const PendingUpdate& pending : delivered) user_values->apply_update(pending.instrument.index, pending.update);
   }
+  [[gnu::noinline, gnu::flatten]] void advance_states_and_values(std::span<const PendingUpdate> delivered) noexcept {
+    for (const PendingUpdate& pending : delivered)
+      user_values->get_books().prefetch_row(pending.instrument.index, pending.update.kind);
+    for (const PendingUpdate& pending : delivered) {
+      const std::uint32_t handle = pending.instrument.index;
+      user_values->apply_update(handle, instruments[handle].state, pending.update, pending.sequence, feed_gap);
+    }
+  }
+};
+
+// Each partition has its own PollBatch, and its own handles in it.
+struct HandleLocation {
+  std::uint32_t partition = 0;
+  std::uint32_t handle = 0;
+};
+
+// What the inline part needs of a subscriber with several partitions.
+struct PartitionIndex {
+  const HandleLocation* locations = nullptr;  // By the program's handle.
+  std::uint32_t instrument_count = 0;
+  Status status = Status::kStale;       // As last reported for all partitions together.
+  PollBatch* const* batches = nullptr;  // By partition. An unsubscribed one has no instruments.
 };
 
 template <typename Handler>
@@ -257,6 +295,14 @@ template <typename Handler>
 concept HandlesStatus = requires(Handler& handler, Status status) {
   handler.on_status(status);
 };
+template <typename Handler>
+concept HandlesPartitionStatus = requires(Handler& handler, std::uint32_t partition, Status status) {
+  handler.on_partition_status(partition, status);
+};
+template <typename Handler>
+concept HandlesNextPartition = requires(Handler& handler, std::uint32_t partition) {
+  handler.on_next_partition(partition);
+};
 
 [[nodiscard]] inline const char* describe_wrong_callback(bool is_conflating) noexcept {
   return is_conflating ? "the handler has on_update and no on_change, but conflate=true"
@@ -274,13 +320,14 @@ consteval bool is_valid_handler() {
   constexpr bool kNamesGap = requires { &Type::on_gap; };
   constexpr bool kNamesSnapshot = requires { &Type::on_snapshot; };
   constexpr bool kNamesStatus = requires { &Type::on_status; };
+  constexpr bool kNamesPartitionStatus = requires { &Type::on_partition_status; };
   constexpr bool kHasCallback = HandlesUpdates<Handler> || HandlesChanges<Handler> || HandlesGaps<Handler> ||
                                 HandlesSnapshots<Handler> || HandlesStatus<Handler> || HandlesEventEnds<Handler> ||
-                                HandlesSpans<Handler>;
+                                HandlesSpans<Handler> || HandlesPartitionStatus<Handler>;
   return kHasCallback && (HandlesUpdates<Handler> || !kNamesUpdate) && (HandlesChanges<Handler> || !kNamesChange) &&
          (HandlesGaps<Handler> || !kNamesGap) && (HandlesSnapshots<Handler> || !kNamesSnapshot) &&
          (HandlesStatus<Handler> || !kNamesStatus) && (HandlesEventEnds<Handler> || !kNamesEventEnd) &&
-         (HandlesSpans<Handler> || !kNamesSpan);
+         (HandlesSpans<Handler> || !kNamesSpan) && (HandlesPartitionStatus<Handler> || !kNamesPartitionStatus);
 }
 
 }  // namespace furlong::detail

@@ -13,6 +13,18 @@ inline constexpr std::string_view kBinaryFeedMagic = "FURLFEED";  // The file mu
 inline constexpr std::string_view kRecordingMagic = "FURLRECD";   // Every prefix of the file is valid.
 inline constexpr std::uint32_t kBlockFormatVersion = 2;
 
+// What a recorder subscribed to. It is zero in other files, and in those of releases before 0.4.
+struct RecordedContent {
+  static constexpr std::uint32_t kSelectedSymbols = 1;
+  static constexpr std::uint32_t kOnlyTrades = 2;
+
+  std::uint32_t stream_checksum = 0;  // Of the stream's name, with its lowest bit set.
+  std::uint32_t flags = 0;
+
+  [[nodiscard]] static RecordedContent describe_stream(std::string_view stream, std::uint32_t flags = 0) noexcept;
+  friend bool operator==(const RecordedContent&, const RecordedContent&) = default;
+};
+
 struct BlockFileHeader {
   std::array<char, 8> magic{};
   std::uint32_t version = kBlockFormatVersion;
@@ -21,7 +33,8 @@ struct BlockFileHeader {
   // In the first part of a recorder run that continues the previous part: the checksum of that part's last block
   // header.
   std::uint32_t previous_block_checksum = 0;
-  std::array<std::uint32_t, 8> reserved{};
+  RecordedContent content;
+  std::array<std::uint32_t, 6> reserved{};
   std::uint32_t checksum = 0;
 };
 static_assert(sizeof(BlockFileHeader) == 64);

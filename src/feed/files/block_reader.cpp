@@ -112,6 +112,10 @@ bool BlockFileTrace::decode_next() {
   const auto payload = header ? peek_payload(*header) : std::nullopt;
   const std::size_t size = sizeof(BlockHeader) + (header ? header->payload_size : 0);
   if (!header || !payload) {
+    if (is_growing_) {
+      stream_.seek_to(stream_.get_offset());  // It discards the buffer, and the end of the file that it has seen.
+      return false;
+    }
     skip_invalid_block(size);
     return true;
   }

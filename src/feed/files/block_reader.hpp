@@ -41,6 +41,9 @@ class BlockFileTrace final : public BufferedTrace {
   // That of the last block header that was read, which depends on its file, its offset and its entries.
   [[nodiscard]] std::uint32_t get_last_block_checksum() const noexcept { return last_block_checksum_; }
   void omit_first_keyframe() noexcept { needs_keyframe_ = false; }
+  [[nodiscard]] const RecordedContent& get_content() const noexcept { return header_.content; }
+  // While it is set, a read of a seekable file stops before an invalid block, and the next read tries that block again.
+  void set_growing(bool is_growing) noexcept { is_growing_ = is_growing && is_seekable(); }
 
  private:
   struct InvalidBlock {
@@ -74,6 +77,7 @@ class BlockFileTrace final : public BufferedTrace {
   bool has_entries_ = false;
   bool needs_keyframe_ = true;
   bool is_finished_ = false;
+  bool is_growing_ = false;
 };
 
 }  // namespace furlong

@@ -15,6 +15,7 @@ class BlockWriter {
  public:
   BlockWriter(std::string_view magic, std::int64_t start_time_ns);
 
+  void set_content(const RecordedContent& content) noexcept { header_.content = content; }
   // Before the first file: it continues the part whose entries give `table`, and whose last block has that checksum.
   void resume_from(const MarketTable& table, std::uint32_t previous_block_checksum);
   // Every file but the first opens with a keyframe. `output` must stay valid until finish_file returns.

@@ -67,6 +67,15 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
     fmt::format_to(output, "definition,,,,,,,,,,,,{}", get_unknown_fields(update));
     return CsvColumn::kInvalidFields;
   }
+  if (is_level_kind(update.kind)) {
+    fmt::format_to(output, FMT_COMPILE("{}_level,,,,,{},{},,{}"), update.kind == UpdateKind::kBidLevel ? "bid" : "ask",
+                   format_price(update.level.price), update.level.size, update.level.order_count);
+    return CsvColumn::kVolume;
+  }
+  if (update.kind == UpdateKind::kBookReset) {
+    fmt::format_to(output, "book_reset,,,,,,{},,{}", update.book_reset.depth, update.book_reset.level_count);
+    return CsvColumn::kVolume;
+  }
   if (is_user_kind(update.kind)) {
     fmt::format_to(output, "user_{},,,,,,,,,,,,,0x{:02x}", get_user_kind_index(update.kind),
                    fmt::join(std::bit_cast<std::array<std::uint8_t, sizeof(UserPayload)>>(update.user_payload), ""));

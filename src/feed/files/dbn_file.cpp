@@ -11,6 +11,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "feed/files/dbn_books.hpp"
 #include "feed/files/dbn_doubled_trades.hpp"
 #include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_symbol_router.hpp"
@@ -34,6 +35,7 @@ class DbnTrace final : public BufferedTrace {
         sources_(inputs_.size()),
         symbols_(options.max_instruments),
         user_kind_count_(options.user_kind_count),
+        book_depth_(options.book_depth),
         keeps_row_order_(options.csv.keep_row_order),
         report_warning_(options.report_warning) {
     for (std::size_t index = 0; index < inputs_.size(); ++index)
@@ -74,6 +76,7 @@ class DbnTrace final : public BufferedTrace {
     bool has_usable_record = false;
     bool has_late_record = false;
     bool has_reported_pair = false;
+    bool has_unknown_orders = false;
     bool has_pending_gap = false;  // Its error record preceded every record with a time.
     std::unique_ptr<DbnDoubledTrades> doubled_trades;
     std::int64_t newest_time_ns = 0;
@@ -114,6 +117,8 @@ class DbnTrace final : public BufferedTrace {
     }
     if (!source_->has_usable_record && source_->skipped_type == static_cast<std::uint8_t>(DbnRecordType::kImbalance))
       throw_error("the file has only imbalances, which need user_kind_count (--user-kind-count) of at least 11");
+    if (!source_->has_usable_record && source_->skipped_type == static_cast<std::uint8_t>(DbnRecordType::kMbo))
+      throw_error("the file has only MBO records, which need a book_depth (--book-depth) of at least 1");
     if (!source_->has_usable_record && source_->skipped_type) {
       throw_error(
           fmt::format("the file has no quote, trade, status or definition record (it has rtype {:#04x}); use the "
@@ -198,6 +203,9 @@ class DbnTrace final : public BufferedTrace {
       case kImbalance:
         if (user_kind_count_ > kImbalanceKindIndex) return decode_imbalance();
         break;
+      case kMbo:
+        if (book_depth_ != 0) return decode_order();
+        break;
       case kError:
         return decode_error();
       case kSymbolMapping:
@@ -224,15 +232,62 @@ class DbnTrace final : public BufferedTrace {
     if (has_prices || (has_book && !get_binding().contract->has_foreign_book(publisher_id_))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
       if (header_.type == DbnRecordType::kMbp10 && user_kind_count_ != 0) decode_levels(id, is_bad_book);
+      if (header_.type == DbnRecordType::kMbp10 && book_depth_ != 0 && is_new_book) {
+        const Bytes levels = source_->reader.get_record(sizeof(TickRecord) + kLevelCount * kLevelSize);
+        emit_book(id, is_bad_book ? std::nullopt : load_book(levels, book_depth_, header_.event_time_ns), 0);
+      }
       Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
       update.flags = is_new_trade ? 0 : last_flags;
       if (is_new_book) emit_update(receive_time_ns_, update);
     }
-    if (is_new_trade) {
-      Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
-                                 {0, convert_side(tick.side), header_.publisher_id});
-      update.flags = last_flags;
-      get_binding().contract->record_update(publisher_id_, update, gap_count_);
+    if (is_new_trade) emit_trade(id, tick, last_flags);
+  }
+
+  void emit_trade(std::uint32_t id, const TickRecord& tick, std::uint8_t flags) {
+    Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
+                               {0, convert_side(tick.side), header_.publisher_id});
+    update.flags = flags;
+    get_binding().contract->record_update(publisher_id_, update, gap_count_);
+    emit_update(receive_time_ns_, update);
+  }
+
+  // The book and the quote change at the last record of an event.
+  void decode_order() {
+    const auto record = load_record<OrderRecord>();
+    const std::uint32_t id = resolve_id(Content::kBook);
+    OrderTracker& orders = orders_[std::uint64_t{publisher_id_} << 32U | get_binding().contract->index];
+    const bool is_applied = orders.apply_record(record);
+    if (!is_applied && !std::exchange(source_->has_unknown_orders, true)) {
+      report_warning_(fmt::format(
+          "{}: byte {}: instrument_id={} has no snapshot before this record, or the record is flagged as bad or "
+          "contradicts its orders; such an instrument has no quote and no book until its next snapshot or clear",
+          inputs_[source_index_].file.name, source_->reader.get_stream().get_offset(), header_.instrument_id));
+    }
+    const bool is_last = (record.flags & TickRecord::kLastFlag) != 0;
+    if (record.action == 'T' && record.price != kNoPrice && (record.flags & TickRecord::kSnapshotFlag) == 0) {
+      const TickRecord tick{
+          .price = record.price, .size = record.size, .side = record.side, .venue_sequence = record.venue_sequence};
+      if (filter_trade(tick, false).is_new_trade) emit_trade(id, tick, 0);
+    }
+    if (is_last || !is_applied) emit_book(id, orders.get_book(book_depth_, header_.event_time_ns), kQuoteValid);
+  }
+
+  // Emits what differs from the id's last book. With quote_field, that includes the quote and the end of the event.
+  void emit_book(std::uint32_t id, const std::optional<Book>& book, std::uint8_t quote_field) {
+    Book& previous = emitted_books_[id];
+    book_updates_.clear();
+    if (book) {
+      emit_book_changes(id, previous, *book, [&](const Update& update) { book_updates_.push_back(update); });
+      if (previous.depth != book->depth)
+        get_binding().contract->record_update(publisher_id_, book_updates_.front(), gap_count_);
+      if (quote_field != 0 && (previous.depth != book->depth || get_best_quote(previous) != get_best_quote(*book)))
+        book_updates_.push_back(make_quote(id, header_.event_time_ns, get_best_quote(*book)));
+    } else if (previous.depth != 0) {
+      book_updates_.push_back(make_invalidation(id, header_.event_time_ns, kBookValid | quote_field));
+    }
+    previous = book.value_or(Book{});
+    for (Update& update : book_updates_) {
+      update.flags = quote_field != 0 && &update == &book_updates_.back() ? kEndOfEventFlag : 0;
       emit_update(receive_time_ns_, update);
     }
   }
@@ -340,6 +395,8 @@ class DbnTrace final : public BufferedTrace {
     if (receive_time_ns_ == 0 || !std::exchange(source_->has_pending_gap, false)) return;
     symbols_.invalidate_definitions();
     books_.clear();
+    emitted_books_.clear();
+    orders_.clear();
     ++gap_count_;
     default_status_ids_.clear();
     emit_update(receive_time_ns_, make_feed_gap(receive_time_ns_));
@@ -362,6 +419,8 @@ class DbnTrace final : public BufferedTrace {
     for (auto& [publisher_id, update] : contract.take_corrections()) {
       update.instrument_id = define_symbol(contract.make_symbol(publisher_id));
       books_.erase(update.instrument_id);  // Its next record states every level.
+      if (update.kind == UpdateKind::kInvalidation && (update.invalid_fields & kBookValid) != 0)
+        emitted_books_.erase(update.instrument_id);
       if (update.kind != UpdateKind::kTradeSummary) update.source_time_ns = header_.event_time_ns;
       emit_update(receive_time_ns_, update);
     }
@@ -444,6 +503,10 @@ class DbnTrace final : public BufferedTrace {
   SymbolIndex symbols_;
   std::uint32_t user_kind_count_;
   std::unordered_map<std::uint32_t, std::array<Quote, kLevelCount>> books_;  // By dense id.
+  std::uint32_t book_depth_;
+  std::unordered_map<std::uint32_t, Book> emitted_books_;   // By dense id. Of depth 0 while it is invalid.
+  std::unordered_map<std::uint64_t, OrderTracker> orders_;  // By publisher id and the contract's index.
+  std::vector<Update> book_updates_;
   bool keeps_row_order_;
   std::function<void(std::string_view)> report_warning_;
   std::uint64_t naming_count_ = 0;

@@ -49,6 +49,8 @@ std::int64_t DbnReader::parse_time_ns() const {
     case kBboSecond:
     case kBboMinute:
       return load_time_ns(32);
+    case kMbo:
+      return load_time_ns(40);
     case kStatus:
     case kDefinition:
     case kImbalance:

@@ -17,6 +17,7 @@ enum class DbnRecordType : std::uint8_t {
   kImbalance = 0x14,
   kError = 0x15,
   kSymbolMapping = 0x16,
+  kMbo = 0xA0,
   kConsolidatedMbp1 = 0xB1,
   kConsolidatedBboSecond = 0xC0,
   kConsolidatedBboMinute = 0xC1,

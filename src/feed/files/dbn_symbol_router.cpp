@@ -72,8 +72,8 @@ void DbnContract::invalidate_suffixed_fields(std::uint16_t publisher_id, std::ui
 void DbnContract::separate_publisher(std::uint16_t publisher_id, std::uint64_t gap_count) {
   Publisher& publisher = publishers_[publisher_id];
   publisher.is_separate = true;
-  if (publisher.has_user_values && (book_owner_id_ == publisher_id || imbalance_owner_id_ == publisher_id))
-    corrections_.push_back({std::nullopt, make_invalidation(0, 0, kUserValuesValid)});
+  if (publisher.value_fields != 0 && (book_owner_id_ == publisher_id || imbalance_owner_id_ == publisher_id))
+    corrections_.push_back({std::nullopt, make_invalidation(0, 0, publisher.value_fields)});
   if (imbalance_owner_id_ == publisher_id) imbalance_owner_id_.reset();
   restate_status(publisher, publisher_id, gap_count);
   if (publisher.last_trade.price == kNoPrice) return;
@@ -107,7 +107,9 @@ void DbnContract::record_update(std::uint16_t publisher_id, const Update& update
     publisher.status = update.status;
     publisher.status_gap_count = gap_count;
   } else if (is_user_kind(update.kind)) {
-    publisher.has_user_values = true;
+    publisher.value_fields |= kUserValuesValid;
+  } else if (update.kind == UpdateKind::kBookReset) {
+    publisher.value_fields |= kBookValid;
   } else {
     publisher.volume += update.trade.size;
     publisher.last_trade = update.trade;

@@ -32,7 +32,7 @@ class DbnContract {
                                   std::uint64_t gap_count);
   // A publisher's first book can show that its earlier trades and status went to the wrong symbol. These move them.
   [[nodiscard]] std::vector<Correction> take_corrections() noexcept { return std::exchange(corrections_, {}); }
-  // For each trade, status and user value.
+  // For each trade, status, user value and book reset.
   void record_update(std::uint16_t publisher_id, const Update& update, std::uint64_t gap_count);
   // True if an empty book of this publisher would replace another publisher's.
   [[nodiscard]] bool has_foreign_book(std::uint16_t publisher_id);
@@ -47,8 +47,8 @@ class DbnContract {
 
  private:
   struct Publisher {
-    bool is_separate = false;  // Its book is under a suffix.
-    bool has_user_values = false;
+    bool is_separate = false;          // Its book is under a suffix.
+    std::uint8_t value_fields = 0;     // kUserValuesValid and kBookValid, if it has had those.
     std::uint8_t suffixed_fields = 0;  // Those that a status or an imbalance has set under the suffix.
     std::uint64_t volume = 0;
     Trade last_trade{kNoPrice, 0};

@@ -17,7 +17,7 @@
 namespace furlong {
 namespace {
 
-// The second word is a price in a quote and a size in a trade, which have different exponents.
+// The second word is a price in a quote and a size in a trade or a level, which have different exponents.
 enum class Column : std::uint8_t {
   kTime,
   kInstrument,
@@ -32,6 +32,9 @@ enum class Column : std::uint8_t {
 using enum Column;
 constexpr std::size_t kColumnCount = 9;
 constexpr std::uint64_t kCommonType = 0x101;  // A quote that ends its event.
+constexpr std::uint64_t kSizeKindBits = 1U << static_cast<unsigned>(UpdateKind::kTrade) |
+                                        1U << static_cast<unsigned>(UpdateKind::kBidLevel) |
+                                        1U << static_cast<unsigned>(UpdateKind::kAskLevel);
 
 // Followed by `width` planes with one byte of each significand, and then the exceptions.
 struct ColumnHeader {
@@ -217,7 +220,8 @@ std::span<const std::byte> EntryEncoder::encode_block(const TraceBuffer& entries
     store_value(kType, words[0] >> 32U ^ kCommonType);
     store_value(kSourceTime, words[1] - std::exchange(source_time_ns, words[1]));
     store_value(kWord0, words[2] - previous[0]);
-    const std::uint64_t trade_mask = 0 - static_cast<std::uint64_t>(entries.updates[index].kind == UpdateKind::kTrade);
+    const std::uint64_t trade_mask =
+        0 - (kSizeKindBits >> static_cast<unsigned>(entries.updates[index].kind) % 64 & 1U);
     store_value(kWord1, (words[3] - previous[1]) & ~trade_mask);
     store_value(kTradeSize, (words[3] - previous[1]) & trade_mask);
     store_value(kWord2Low, extend_sign(words[4] - previous[2]));

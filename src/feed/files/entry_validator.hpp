@@ -16,9 +16,10 @@ class EntryValidator {
 
   // After false, get_error states the violated rule.
   [[nodiscard]] bool accept_entry(std::int64_t time_ns, const Update& entry) {
-    const bool is_price = entry.kind == UpdateKind::kQuote || entry.kind == UpdateKind::kTrade;
+    const bool is_common =
+        entry.kind == UpdateKind::kQuote || entry.kind == UpdateKind::kTrade || entry.kind == kPositionMarker;
     const bool is_ordered = time_ns >= time_ns_ && time_ns <= kMaxScheduledTimeNs;
-    if (!is_price || !is_ordered || entry.instrument_id >= instrument_limit_) [[unlikely]] {
+    if (!is_common || !is_ordered || entry.instrument_id >= instrument_limit_) [[unlikely]] {
       error_ = check_entry(time_ns, entry);
     }
     time_ns_ = time_ns;

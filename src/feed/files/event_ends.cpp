@@ -35,7 +35,7 @@ class EventEndTrace final : public Trace {
   void skip_toward(std::int64_t time_ns) override { trace_->skip_toward(time_ns); }
 
  private:
-  // Sets the flags that `entries` imply. Returns the index at which its last event begins if that may go on, or else
+  // Sets the flags that `entries` imply. Returns the index at which its last event begins if that may continue, or else
   // its size.
   static std::size_t end_events(const TraceBuffer& entries) noexcept {
     for (std::size_t index = 0, first_index = 0; index < entries.size(); ++index) {
@@ -50,7 +50,7 @@ class EventEndTrace final : public Trace {
       if (next == later.end()) return first_index;
       const bool is_cut = interrupts_event(*next);
       const bool has_same_time = entries.times_ns[index + 1 + (next - later.begin())] == entries.times_ns[index] ||
-                                 (next->source_time_ns == update.source_time_ns && update.source_time_ns != 0);
+                                 shares_source_event(update, *next);
       if (!is_cut && !has_same_time) end_event(update);
       if (is_cut || !has_same_time) first_index = index + 1;
     }
@@ -103,6 +103,11 @@ class EventEndTrace final : public Trace {
 };
 
 }  // namespace
+
+bool shares_source_event(const Update& entry, const Update& next) noexcept {
+  return next.source_time_ns == entry.source_time_ns && entry.source_time_ns != 0 && is_open(entry) &&
+         !is_marker(next.kind) && !interrupts_event(next);
+}
 
 std::unique_ptr<Trace> complete_event_ends(std::unique_ptr<Trace> trace) {
   return std::make_unique<EventEndTrace>(std::move(trace));

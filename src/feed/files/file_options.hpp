@@ -20,6 +20,7 @@ struct FileTime {
 struct FileOptions {
   std::uint32_t max_instruments = kMaxFeedInstruments;
   std::uint32_t user_kind_count = 0;  // DBN's book levels and imbalances become user-defined kinds below this.
+  std::uint32_t book_depth = 0;  // Unless it is 0, DBN's MBO and MBP-10 records become books of at most this depth.
   CsvOptions csv = CsvOptions();
   std::optional<FileTime> begin_time;  // The trace opens with a snapshot of the state at this time.
   std::optional<FileTime> end_time;    // Exclusive.

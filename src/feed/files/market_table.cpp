@@ -23,6 +23,9 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
   const unsigned user_kinds = state.has_valid(kUserValuesValid) ? state.user_kinds : 0;
   const std::span field_updates(updates.data(), count);
   count += std::popcount(user_kinds);
+  const std::span book_row =
+      user_values.get_books().get_row(instrument_id, state.has_valid(kBookValid) ? state.book_depth : 0);
+  count += book_row.empty() ? 0 : 1;
   const auto emit_refresh = [&](Update update) {
     update.flags = --count == 0 ? kRefreshFlag | kEndOfEventFlag : kRefreshFlag;
     emit(update);
@@ -31,6 +34,15 @@ void restate_instrument(std::uint32_t instrument_id, const InstrumentState& stat
   detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
     const UserValue value = user_values.get_value(instrument_id, kind_index);
     emit_refresh(make_user_update(instrument_id, value.source_time_ns, kind_index, value.payload));
+  });
+  if (book_row.empty()) return;
+  Book book;
+  detail::load_book(book_row, book);
+  count += book.bid_count + book.ask_count;
+  restate_book(instrument_id, book, [&](Update update) {
+    // As one event, so that no reader lacks the book in between.
+    update.flags = kRefreshFlag | (--count == 0 ? kEndOfEventFlag : kRefreshInEventFlag);
+    emit(update);
   });
 }
 
@@ -75,8 +87,7 @@ Update MarketTable::apply_update(const Update& entry) {
   if (update.kind == UpdateKind::kStatus) status_times_ns_[update.instrument_id] = update.source_time_ns;
   if (update.kind == UpdateKind::kDefinition && update.symbol != states_[update.instrument_id].symbol)
     status_times_ns_[update.instrument_id] = INT64_MIN;
-  detail::apply_update(states_[update.instrument_id], update, entry_count_, feed_gap_);
-  user_values_.apply_update(update.instrument_id, update);
+  user_values_.apply_update(update.instrument_id, states_[update.instrument_id], update, entry_count_, feed_gap_);
   return update;
 }
 
@@ -116,6 +127,11 @@ void MarketTable::set_state(std::uint32_t instrument_id, const InstrumentState& 
   add_id(instrument_id);
   states_[instrument_id] = state;
   states_[instrument_id].sequence = entry_count_;
+}
+
+void MarketTable::set_book(std::uint32_t instrument_id, const Book& book) {
+  restate_book(instrument_id, book,
+               [&](const Update& update) { user_values_.get_books().apply_update(instrument_id, book.depth, update); });
 }
 
 void MarketTable::set_positions(const ReaderPosition& position, const FeedPosition& feed_position) noexcept {

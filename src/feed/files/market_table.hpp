@@ -30,7 +30,8 @@ inline constexpr std::uint8_t kInitialFields = kDefinitionValid | kStatusValid |
          ((definition.flags & detail::kUnknownVolumeFlag) != 0 ? kVolumeValid : 0);
 }
 
-// Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary, user values.
+// Emits the valid fields of `state` as one refresh event: definition, status, quote, trade summary, user values,
+// book.
 void restate_instrument(std::uint32_t instrument_id, const InstrumentState& state, const EmitFunction& emit,
                         const detail::UserValueTable& user_values = {});
 
@@ -64,11 +65,12 @@ class MarketTable {
   // The source time with which a snapshot restates the status. It is never before the status's own, if that is known.
   [[nodiscard]] std::int64_t get_status_time_ns(std::uint32_t instrument_id) const noexcept;
   void set_state(std::uint32_t instrument_id, const InstrumentState& state);
-  // Those that InstrumentState::user_kinds names.
+  // Those that the states name.
   [[nodiscard]] const detail::UserValueTable& get_user_values() const noexcept { return user_values_; }
   void set_user_value(std::uint32_t instrument_id, std::uint32_t kind_index, const UserValue& value) {
     user_values_.open_row(instrument_id)[kind_index] = value;
   }
+  void set_book(std::uint32_t instrument_id, const Book& book);
   [[nodiscard]] bool is_defined(std::uint32_t instrument_id) const noexcept {
     return instrument_id < states_.size() && states_[instrument_id].is_defined != 0;
   }
@@ -103,7 +105,7 @@ class MarketTable {
 
   std::vector<InstrumentState> states_;
   std::vector<std::int64_t> status_times_ns_;  // Of the last status entry of each of states_, or INT64_MIN.
-  detail::UserValueTable user_values_{0, kMaxUserKindCount};
+  detail::UserValueTable user_values_{0, kMaxUserKindCount, kMaxBookDepth};
   SymbolDirectory directory_{1U << 16U};  // More instruments only lengthen its chains.
   std::uint64_t entry_count_ = 0;         // Orders states_ and feed_gap_.
   detail::FeedGapMark feed_gap_;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <queue>
+#include <unordered_map>
 #include <utility>
 
 #include "feed/files/input_sequence.hpp"
@@ -17,7 +18,8 @@ class MergedTrace final : public BufferedTrace {
       : inputs_(std::move(inputs)),
         sources_(inputs_.size()),
         symbols_(options.max_instruments),
-        overlap_(options.report_warning) {
+        overlap_(options.report_warning),
+        report_warning_(options.report_warning) {
     for (std::size_t index = 0; index < inputs_.size(); ++index) {
       order_.emplace(inputs_[index].start_time_ns, index);
       overlap_.add_input(inputs_[index].file.name, inputs_[index].start_time_ns);
@@ -81,10 +83,32 @@ class MergedTrace final : public BufferedTrace {
     } else if (is_definition && is_first_use && (update.flags & kRefreshFlag) == 0) {
       return;  // Every input defines a symbol at its first use.
     }
-    if (overlap_.is_repetition(update, symbol, time_ns_, input_index_)) return;
+    const bool is_book_update = is_book_kind(update.kind);
+    if (is_book_update ? !accept_book_update(update) : overlap_.is_repetition(update, symbol, time_ns_, input_index_))
+      return;
+    if (is_book_update) overlap_.keep_value(id, time_ns_, input_index_);
     if (needs_definition_[id]) emit_definition(time_ns_, make_definition(id, update.source_time_ns, symbol), update);
     needs_definition_[id] = false;
     emit_update(time_ns_, update);
+  }
+
+  // Levels count only in their input's order, so a book follows the input of its last reset. After the end of that
+  // input, another one's level becomes an invalidation. False if `update` is dropped.
+  bool accept_book_update(Update& update) {
+    if (update.kind == UpdateKind::kBookReset) book_input_indexes_[update.instrument_id] = input_index_;
+    const auto book = book_input_indexes_.find(update.instrument_id);
+    if (book == book_input_indexes_.end() || book->second == input_index_) return true;
+    if (!std::exchange(has_reported_book_, true)) {
+      report_warning_(fmt::format(
+          "{}: it changes a book whose last book_reset is in {}; its levels count only after a book_reset of its own, "
+          "so join the pieces of a split file with cat",
+          inputs_[input_index_].file.name, inputs_[book->second].file.name));
+    }
+    if (sources_[book->second]) return false;
+    book_input_indexes_.erase(book);
+    update = make_invalidation(update.instrument_id, update.source_time_ns, kBookValid);
+    update.flags = 0;
+    return true;
   }
 
   std::vector<TraceInput> inputs_;
@@ -92,6 +116,9 @@ class MergedTrace final : public BufferedTrace {
   std::priority_queue<NextEntry, std::vector<NextEntry>, std::greater<>> order_;
   SymbolIndex symbols_;
   OverlapFilter overlap_;
+  std::function<void(std::string_view)> report_warning_;
+  std::unordered_map<std::uint32_t, std::size_t> book_input_indexes_;  // By merged id.
+  bool has_reported_book_ = false;
   std::vector<bool> needs_definition_;  // By merged id.
   // Of the current entry.
   std::int64_t time_ns_ = 0;

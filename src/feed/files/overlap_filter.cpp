@@ -57,6 +57,11 @@ bool OverlapFilter::is_repetition(const Update& update, const Symbol& symbol, st
   return false;
 }
 
+void OverlapFilter::keep_value(std::uint32_t instrument_id, std::int64_t time_ns, std::size_t input_index) {
+  if (instrument_id >= instruments_.size()) instruments_.resize(instrument_id + 1);
+  instruments_[instrument_id].value_run = kept_run_ = run_ = {time_ns, input_index};
+}
+
 bool OverlapFilter::is_repeated_gap(const Update& feed_gap, std::int64_t time_ns, std::size_t input_index) {
   run_ = {time_ns, input_index};
   if (gap_run_.time_ns != time_ns) gaps_.clear();

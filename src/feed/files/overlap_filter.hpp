@@ -31,6 +31,8 @@ class OverlapFilter {
   // for ambiguous inputs.
   [[nodiscard]] bool is_repetition(const Update& update, const Symbol& symbol, std::int64_t time_ns,
                                    std::size_t input_index);
+  // For a row that plays without that test. An invalidation or a feed gap after it is then no repetition.
+  void keep_value(std::uint32_t instrument_id, std::int64_t time_ns, std::size_t input_index);
   // The same for a feed gap.
   [[nodiscard]] bool is_repeated_gap(const Update& feed_gap, std::int64_t time_ns, std::size_t input_index);
   // True if another input had a feed gap at time_ns, which this one may still repeat.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/batch_reader.hpp"
+#include "feed/files/trade_filter.hpp"
 #include "metrics/stale_reason.hpp"
 #include "os/blocked_signals.hpp"
 
@@ -16,26 +17,46 @@ SubscriberOptions set_start(SubscriberOptions options, const std::optional<PartE
   return options;
 }
 
+RecordingOptions set_content(RecordingOptions options, const SubscriberOptions& subscription) {
+  const bool is_filtered = subscription.starts_empty || !subscription.symbols.empty() || !subscription.prefixes.empty();
+  if (is_filtered && options.is_trades_only) throw std::invalid_argument("--trades-only records every symbol");
+  options.content = RecordedContent::describe_stream(subscription.stream,
+                                                     (is_filtered ? RecordedContent::kSelectedSymbols : 0) |
+                                                         (options.is_trades_only ? RecordedContent::kOnlyTrades : 0));
+  return options;
+}
+
 }  // namespace
 
 Recorder::Recorder(SubscriberOptions subscriber_options, const RecordingOptions& options, FileDescriptor lock)
-    : options_(options),
-      resumed_(find_previous_end(options)),
+    : options_(set_content(options, subscriber_options)),
+      resumed_(find_previous_end(options_)),
       subscriber_(set_start(std::move(subscriber_options), resumed_)),
       start_time_ns_(subscriber_.get_time_ns()),
-      output_(options, options.read_wall_clock(), std::move(lock), resumed_) {
+      output_(options_, options.read_wall_clock(), std::move(lock), resumed_) {
   if (resumed_) {
     position_ = resumed_->table.get_position();
     id_count_ = resumed_->table.get_instrument_count();
     append_entry(0, make_freshness_marker(false));  // It tells `furlong events` when this run started.
   }
   const BlockedSignals blocked_signals;
-  writing_ = std::async(std::launch::async, [this] { write_blocks(); });
+  writing_ = std::async(std::launch::async, [this, position = position_] { write_blocks(position); });
 }
 
-void Recorder::write_blocks() try {
+void Recorder::write_blocks(const ReaderPosition& start_position) try {
+  TradeFilter trades(start_position, [this](const TraceBuffer& entries) { output_.write_block(entries); });
+  std::size_t unflushed_count = 0;
   for (TraceBlock block; queue_.pop_block(block);) {
-    if (!block.updates.empty()) output_.write_block(block.get_buffer());
+    if (!options_.is_trades_only) {
+      if (!block.updates.empty()) output_.write_block(block.get_buffer());
+      continue;
+    }
+    trades.add_entries(block.get_buffer());
+    // A block that is far from full comes from the flush timer or from flush(), and a busy stream has neither.
+    if (block.updates.size() < kMaxBlockEntryCount / 2 || ++unflushed_count == kMaxUnflushedBlockCount) {
+      trades.flush();
+      unflushed_count = 0;
+    }
   }
   output_.finish();
 } catch (...) {
@@ -84,6 +105,7 @@ void Recorder::slew_clock() {
 
 void Recorder::flush() {
   submit_block();
+  if (options_.is_trades_only) submit_block();  // This empty one flushes the filter.
   submit_block();  // The writing thread takes this empty one after it has written the others.
   queue_.wait_until_empty();
 }
@@ -210,6 +232,7 @@ void Recorder::on_gap(const Gap& gap) {
 }
 
 void Recorder::on_snapshot(const Snapshot& snapshot) {
+  if (options_.check_snapshot) options_.check_snapshot();
   read_clock();
   is_inside_event_ = snapshot.is_inside_event;
   if (is_inside_event_) record_freshness(false, poll_time_ns_);
@@ -220,7 +243,8 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   const bool is_first = totals_.snapshot_count++ == 0;
   if (!is_first && !gap_cause_ && snapshot.changed_instruments.empty()) return;
   if (resumed_) {
-    const bool is_continued = !gap_cause_ && resumed_->table.has_same_valid_fields(copy_table(snapshot));
+    const bool is_continued =
+        !gap_cause_ && (options_.is_trades_only || resumed_->table.has_same_valid_fields(copy_table(snapshot)));
     resumed_.reset();
     if (is_continued) return record_position({snapshot.epoch, snapshot.sequence});
     gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);  // Without a gap, the earlier run had other symbols.
@@ -247,6 +271,7 @@ MarketTable Recorder::copy_table(const Snapshot& snapshot) {
       table.set_user_value(instrument_id, kind_index,
                            subscriber_.get_last_user_value({index}, kind_index).value_or(UserValue{}));
     });
+    if (state.book_depth != 0) table.set_book(instrument_id, subscriber_.get_last_book({index}).value());
   }
   return table;
 }

@@ -49,7 +49,8 @@ class Recorder {
   void on_status(Status status);
 
  private:
-  static constexpr std::size_t kMaxQueuedBlockCount = 512;  // 96 MiB.
+  static constexpr std::size_t kMaxQueuedBlockCount = 512;   // 96 MiB.
+  static constexpr std::size_t kMaxUnflushedBlockCount = 8;  // With is_trades_only.
   static constexpr std::int64_t kSlewIntervalNs = 10 * kMillisecondNs;
   static constexpr std::int64_t kMaxSlewStepNs = 10 * kMicrosecondNs;
 
@@ -69,7 +70,7 @@ class Recorder {
   void slew_clock();
   void submit_full_block();
   void submit_block();
-  void write_blocks();
+  void write_blocks(const ReaderPosition& start_position);
 
   RecordingOptions options_;
   // Until the first snapshot: the state that an earlier run's entries and this one's give.

@@ -11,7 +11,18 @@ std::optional<PartEnd> find_previous_end(const RecordingOptions& options) {
   if (!options.is_rotated() || options.should_overwrite) return std::nullopt;
   auto parts = find_parts(options.path);
   if (!parts.empty() && is_unwritten_part(parts.rbegin()->second)) parts.erase(std::prev(parts.end()));
-  return parts.empty() ? std::nullopt : read_part_end(parts.rbegin()->second);
+  std::optional<PartEnd> end;
+  for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
+    end = read_part_end(part->second);
+    // After a crash inside a part's opening keyframe, the part before it has the last recorded update.
+    if (end || !parts.contains(part->first - 1) || !has_only_opening_keyframe(part->second)) break;
+  }
+  const bool had_only_trades = end && (end->content.flags & RecordedContent::kOnlyTrades) != 0;
+  if (end && had_only_trades != options.is_trades_only) {
+    throw std::runtime_error(options.path + ": the recording was made " + (had_only_trades ? "with" : "without") +
+                             " --trades-only; choose another path");
+  }
+  return end;
 }
 
 RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,
@@ -25,6 +36,7 @@ RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_ti
                              ": the file exists; choose another path or pass --overwrite. Only a recording in parts "
                              "(--supervise, --rotate-size or --rotate-interval) continues after a restart");
   }
+  writer_.set_content(options_.content);
   if (previous_end) writer_.resume_from(previous_end->table, previous_end->last_block_checksum);
   open_next_file();
 }

@@ -20,9 +20,12 @@ struct RecordingOptions {
   bool should_overwrite = false;        // Otherwise existing parts are continued, and an existing PATH is an error.
   std::uint64_t rotate_size_bytes = 0;  // 0: no limit. A file's first keyframe does not count.
   std::int64_t rotate_interval_ns = 0;  // 0: no limit.
+  bool is_trades_only = false;
+  RecordedContent content;  // A Recorder sets it.
   std::function<std::int64_t()> read_wall_clock = get_wall_time_ns;
   // Called by the polling thread for each block, and repeatedly while that thread waits for the disk.
   std::function<void()> report_liveness = [] {};
+  std::function<void()> check_snapshot;  // Precedes the recording of each snapshot, and may throw.
 
   [[nodiscard]] bool is_rotated() const noexcept { return rotate_size_bytes != 0 || rotate_interval_ns != 0; }
 };

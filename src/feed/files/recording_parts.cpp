@@ -93,6 +93,15 @@ std::optional<std::uint32_t> read_part_number(const std::string& path) try {
   return std::nullopt;
 }
 
+bool has_only_opening_keyframe(const std::string& path) try {
+  BlockFileTrace trace(ByteStream({path}), {});
+  trace.omit_first_keyframe();
+  TraceBlock block(TraceBuffer::kMinSize);
+  return trace.is_seekable() && trace.read(block.get_buffer()) == 0;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
 std::optional<PartEnd> read_part_end(const std::string& path) try {
   BlockFileTrace file(ByteStream({path}), {});
   if (!file.is_seekable()) return std::nullopt;  // Decoding all of it would outlast the ring.
@@ -102,6 +111,7 @@ std::optional<PartEnd> read_part_end(const std::string& path) try {
     BlockFileTrace trace(ByteStream({path}), {});
     trace.skip_toward(time_ns);
     PartEnd end;
+    end.content = trace.get_content();
     visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& entry) { end.table.apply_entry(entry); });
     end.last_block_checksum = trace.get_last_block_checksum();
     if (end.last_block_checksum != 0 && end.table.get_position().epoch != Epoch{}) return end;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "feed/files/block_format.hpp"
 #include "feed/files/byte_stream.hpp"
 #include "feed/files/market_table.hpp"
 #include "os/mapping.hpp"
@@ -29,10 +30,15 @@ namespace furlong {
 // The time of the part's last entry, in ns since the Unix epoch. Empty if the part is unreadable.
 [[nodiscard]] std::optional<std::int64_t> find_part_end_time_ns(const std::string& path);
 
+// True for an uncompressed part that has no entry after its opening keyframe, which only repeats the previous part's
+// end.
+[[nodiscard]] bool has_only_opening_keyframe(const std::string& path);
+
 // What the next part needs to continue a part.
 struct PartEnd {
   MarketTable table;
   std::uint32_t last_block_checksum = 0;
+  RecordedContent content;
 };
 // Empty if the part is unreadable or compressed, or has no position of a stream at its end.
 [[nodiscard]] std::optional<PartEnd> read_part_end(const std::string& path);

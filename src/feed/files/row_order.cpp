@@ -39,6 +39,10 @@ RowOrderChecker::Result RowOrderChecker::check_update(const Update& update) {
       return Result::kOrdered;
     case UpdateKind::kDefinition:
       return Result::kOrdered;
+    case UpdateKind::kBidLevel:
+    case UpdateKind::kAskLevel:
+    case UpdateKind::kBookReset:
+      return check_value(get_user_value(update.instrument_id, kBookIndex), update, payload);
     default:
       return check_value(get_user_value(update.instrument_id, get_user_kind_index(update.kind)), update, payload);
   }
@@ -86,6 +90,8 @@ void RowOrderChecker::invalidate_values(const Update& invalidation) {
   invalidate(values[kTrade], kTradeValid);
   invalidate(values[kStatus], kStatusValid);
   invalidate(values[kSummary], kVolumeValid);
+  if ((invalidation.invalid_fields & kBookValid) != 0)
+    invalidate(get_user_value(invalidation.instrument_id, kBookIndex), kBookValid);
   for (std::uint32_t index = 0; (invalidation.invalid_fields & kUserValuesValid) != 0 && index < kMaxUserKindCount;
        ++index)
     invalidate(get_user_value(invalidation.instrument_id, index), kUserValuesValid);

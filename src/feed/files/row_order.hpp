@@ -43,6 +43,7 @@ class RowOrderChecker {
  private:
   static constexpr std::int64_t kMinTimeNs = std::numeric_limits<std::int64_t>::min();
   static constexpr std::size_t kQuote = 0, kTrade = 1, kStatus = 2, kSummary = 3, kValueCount = 4;
+  static constexpr std::uint32_t kBookIndex = kMaxUserKindCount;
   using Payload = std::array<std::uint64_t, 3>;
 
   struct alignas(64) Value {
@@ -54,8 +55,9 @@ class RowOrderChecker {
 
   [[nodiscard]] Result check_value(Value& value, const Update& update, const Payload& payload) noexcept;
   void invalidate_values(const Update& invalidation);
+  // A book counts as one value, of the kind kBookIndex.
   [[nodiscard]] Value& get_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) {
-    return user_values_[instrument_id * kMaxUserKindCount + kind_index];
+    return user_values_[instrument_id * (kBookIndex + 1) + kind_index];
   }
 
   HugePageVector<std::array<Value, kValueCount>> values_;  // By instrument id.

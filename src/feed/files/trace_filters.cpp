@@ -4,6 +4,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "feed/files/event_ends.hpp"
 #include "feed/files/instrument_id_map.hpp"
 #include "feed/files/market_table.hpp"
 #include "feed/files/timestamp.hpp"
@@ -23,7 +24,7 @@ class RangeTrace final : public BufferedTrace {
     if (begin_ns != 0) input_.get_trace().skip_toward(begin_ns);
     MarketTable table;
     bool has_state = false;
-    for (; input_.has_entry() && input_.get_time_ns() < begin_ns; input_.advance()) {
+    for (; input_.has_entry() && is_before(begin_ns); pass_entry()) {
       table.apply_entry(input_.get_entry());
       has_state = true;
     }
@@ -42,20 +43,30 @@ class RangeTrace final : public BufferedTrace {
  private:
   bool decode_next() override {
     if (!input_.has_entry()) return false;
-    if (input_.get_time_ns() >= end_ns_) {
+    if (!is_before(end_ns_)) {
       if (check_rest_) std::exchange(check_rest_, nullptr)(input_.get_trace());
       return false;
     }
-    for (; input_.has_buffered_entry() && input_.get_time_ns() < end_ns_; input_.advance()) {
+    for (; input_.has_buffered_entry() && is_before(end_ns_); pass_entry()) {
       Update entry = input_.get_entry();
       if (table_) table_->apply_and_flag_entry(entry);
-      append_entry(input_.get_time_ns() - begin_ns_, entry);
+      append_entry(std::min(input_.get_time_ns(), end_ns_ - 1) - begin_ns_, entry);
     }
     return true;
   }
 
+  // The rest of an event is on the side of its first update.
+  [[nodiscard]] bool is_before(std::int64_t time_ns) const noexcept {
+    return input_.get_time_ns() < time_ns || shares_source_event(previous_, input_.get_entry());
+  }
+  void pass_entry() noexcept {
+    previous_ = input_.get_entry();
+    input_.advance();
+  }
+
   std::int64_t start_time_ns_;
   TraceCursor input_;
+  Update previous_;  // The entry before that of input_.
   std::int64_t begin_ns_;
   std::int64_t end_ns_;
   std::function<void(Trace&)> check_rest_;
@@ -120,7 +131,7 @@ class FlatTrace final : public BufferedTrace {
       }
       source_time_ns_ = entry.source_time_ns;
       has_valid_fields_ = true;
-      if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry.instrument_id);
+      if (is_new_symbol && !is_inside_snapshot_) restate_defaults(entry);
     } else if (is_freshness_marker(entry.kind)) {
       convert_freshness(entry);
     } else if (entry.kind == kSnapshotBeginMarker) {
@@ -183,12 +194,15 @@ class FlatTrace final : public BufferedTrace {
   // A first definition makes the status and the volume valid only in a session without a feed gap.
   [[nodiscard]] bool needs_defaults() const noexcept { return has_output_gap_ && !has_input_gap_; }
 
-  void restate_defaults(std::uint32_t id) {
+  void restate_defaults(const Update& definition) {
+    const std::uint32_t id = definition.instrument_id;
     if (!needs_defaults() || !table_.is_defined(id)) return;
-    flush_event();
     InstrumentState state = table_.get_state(id);
     state.valid_fields &= kStatusValid | kTradeValid | kVolumeValid;
-    restate_instrument(id, state, [this](const Update& update) { append_entry(input_.get_time_ns(), update); });
+    restate_instrument(id, state, [&](Update update) {
+      if (detail::continues_event(definition)) continue_event(update);
+      append_update(update);
+    });
   }
 
   TraceCursor input_;

@@ -10,6 +10,7 @@
 namespace furlong {
 
 // The entries scheduled in [begin_ns, end_ns), with times from begin_ns, after a snapshot of the state before them.
+// An event that spans either bound counts as before it.
 // Unless check_rest is null, the read after the last entry passes what remains of `trace` to it.
 [[nodiscard]] std::unique_ptr<Trace> select_time_range(std::unique_ptr<Trace> trace, std::int64_t begin_ns,
                                                        std::int64_t end_ns,

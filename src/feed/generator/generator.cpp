@@ -9,9 +9,8 @@ namespace furlong {
 namespace {
 
 constexpr double kNever = std::numeric_limits<double>::infinity();
-constexpr double kMinOpeningRate = 2e6;
-constexpr Price kTick = kPriceScale / 100;
-constexpr std::uint32_t kLotSize = 100;
+constexpr Price kTick = kGeneratedTick;
+constexpr std::uint32_t kLotSize = kGeneratedLotSize;
 constexpr std::int64_t kChunkSize = 16;                   // Updates with the same spacing.
 constexpr std::array<unsigned, 3> kBurstLevels{0, 4, 8};  // Spacing varies over 2^level chunks.
 constexpr std::size_t kMaxStepCount = 3;                  // The most updates that one step writes.
@@ -76,9 +75,10 @@ std::size_t write_status(const TraceBuffer& buffer, double time_ns, std::uint32_
 
 }  // namespace
 
-Symbol get_generated_symbol(std::uint32_t instrument_id) noexcept {
-  Symbol symbol{{'S', 'Y', 'M'}};
-  std::to_chars(&symbol.bytes[3], &symbol.bytes.back(), instrument_id);
+Symbol get_generated_symbol(std::uint32_t instrument_id, std::string_view root) noexcept {
+  Symbol symbol{};
+  std::to_chars(std::ranges::copy(root, symbol.bytes.data()).out, symbol.bytes.data() + symbol.bytes.size(),
+                instrument_id);
   return symbol;
 }
 
@@ -90,6 +90,7 @@ Generator::Generator(const GeneratorConfig& config)
       sampler_(active_count_, config.zipf_exponent),
       random_state_(mix_bits(config.seed)),
       bid_ticks_(config.instrument_count + config.max_listing_count),
+      books_(bid_ticks_.size(), config.book_depth),
       rate_(config.rate),
       rate_change_ns_(config.burst_rate != 0 ? static_cast<double>(get_next_burst(config, 0).begin_ns) : kNever),
       hot_set_move_ns_(config.hot_set_period_ns != 0 ? static_cast<double>(config.hot_set_period_ns) : kNever),
@@ -101,14 +102,19 @@ std::size_t Generator::read(const TraceBuffer& buffer) noexcept {
   std::size_t count = 0;
   while (buffer.size() - count >= kMaxStepCount) {
     const TraceBuffer rest = buffer.get_part(count, buffer.size() - count);
-    if (defined_count_ < config_.instrument_count) {
+    if (books_.get_pending_count() != 0) {
+      count += take_book_updates(rest);
+    } else if (defined_count_ < config_.instrument_count) {
       while (time_ns_ >= rate_change_ns_) change_rate();
       count += define_instrument(rest);
-      time_ns_ += kMaxStepCount * get_interval_ns(std::max(rate_, kMinOpeningRate));
+      time_ns_ += static_cast<double>(kMaxStepCount + books_.get_pending_count()) *
+                  get_interval_ns(std::max(rate_, config_.min_opening_rate));
     } else if (time_ns_ >= next_timer_ns_) {
       const std::size_t timer_count = run_timers(rest);
-      time_ns_ += static_cast<double>(timer_count) * spacing_ns_;
+      time_ns_ += static_cast<double>(timer_count + books_.get_pending_count()) * spacing_ns_;
       count += timer_count;
+    } else if (config_.book_depth != 0) {
+      start_book_event();
     } else {
       count += generate_events(rest);
     }
@@ -156,6 +162,24 @@ std::size_t Generator::generate_events(const TraceBuffer& buffer) noexcept {
   time_ns_ = time_ns;
   chunk_remaining_count_ -= static_cast<std::int64_t>(count);
   return count;
+}
+
+void Generator::start_book_event() noexcept {
+  if (chunk_remaining_count_ <= 0) start_chunk();
+  if (event_index_ == events_.size()) draw_events();
+  const auto [id, event_bits] = events_[event_index_++];
+  books_.change_book(bid_ticks_[id] < 0 ? find_tradable_id(event_bits) : id, static_cast<std::int64_t>(time_ns_),
+                     event_bits >> 20U < static_cast<std::uint32_t>(config_.trade_fraction * 4096),
+                     mix_bits(event_bits));
+  time_ns_ += static_cast<double>(books_.get_pending_count()) * spacing_ns_;
+  chunk_remaining_count_ -= static_cast<std::int64_t>(books_.get_pending_count());
+}
+
+std::size_t Generator::take_book_updates(const TraceBuffer& buffer) noexcept {
+  const std::span<const Update> updates = books_.take_updates(buffer.size());
+  std::ranges::copy(updates, buffer.updates.begin());
+  std::ranges::transform(updates, buffer.times_ns.begin(), &Update::source_time_ns);
+  return updates.size();
 }
 
 // A separate pass, so that the price loads are prefetched and no load waits for the address of a price store.
@@ -233,10 +257,12 @@ std::size_t Generator::define_instrument(const TraceBuffer& buffer) noexcept {
   const std::uint64_t random_bits = draw_bits(random_state_);
   const auto time = static_cast<std::int64_t>(time_ns_);
   bid_ticks_[id] = static_cast<std::int32_t>(500 + (random_bits >> 32U) % 50'000);
-  buffer.updates[0] = make_definition(id, time, get_generated_symbol(id));
+  buffer.updates[0] =
+      make_definition(id, time, get_generated_symbol(id, config_.symbol_roots[id % config_.symbol_roots.size()]));
   buffer.updates[1] = make_status(id, time, TradingStatus::kTrading);
   write_quote(buffer.updates[2], id, time, bid_ticks_[id], static_cast<std::uint32_t>(random_bits));
   std::fill_n(buffer.times_ns.begin(), kMaxStepCount, time);
+  if (config_.book_depth != 0) books_.open_book(id, time, buffer.updates[2].quote, random_bits);
   return kMaxStepCount;
 }
 

@@ -5,17 +5,19 @@
 #include <vector>
 
 #include "feed/feed_config.hpp"
+#include "feed/generator/book_generator.hpp"
 #include "feed/generator/burst_schedule.hpp"
 #include "feed/generator/zipf_sampler.hpp"
 #include "feed/trace.hpp"
 
 namespace furlong {
 
-// "SYM0", "SYM1" and so on.
-[[nodiscard]] Symbol get_generated_symbol(std::uint32_t instrument_id) noexcept;
+// "SYM0", "SYM1" and so on. `root` has at most 16 bytes.
+[[nodiscard]] Symbol get_generated_symbol(std::uint32_t instrument_id, std::string_view root = "SYM") noexcept;
 
 // A synthetic market, determined by its configuration alone. It opens with a definition, a status and a quote for each
-// instrument in id order, at `rate` or 2M updates/s if that is higher. Each source_time_ns is the scheduled time.
+// instrument in id order, at the higher of `rate` and min_opening_rate. Each source_time_ns is the scheduled time.
+// With book_depth, each instrument also has a book.
 class Generator final : public Trace {
  public:
   // Throws std::invalid_argument for a bad configuration.
@@ -37,11 +39,13 @@ class Generator final : public Trace {
 
   // Each writes at the start of `buffer` and returns the number of updates written.
   std::size_t generate_events(const TraceBuffer& buffer) noexcept;
+  std::size_t take_book_updates(const TraceBuffer& buffer) noexcept;
   std::size_t run_timers(const TraceBuffer& buffer) noexcept;
   std::size_t define_instrument(const TraceBuffer& buffer) noexcept;
   std::size_t begin_halt(const TraceBuffer& buffer) noexcept;
   std::size_t end_halt(const TraceBuffer& buffer) noexcept;
 
+  void start_book_event() noexcept;
   void draw_events() noexcept;
   void change_rate() noexcept;
   void start_chunk() noexcept;
@@ -56,6 +60,7 @@ class Generator final : public Trace {
   ZipfSampler sampler_;
   std::uint64_t random_state_;
   std::vector<std::int32_t> bid_ticks_;  // By id. Negated during a halt.
+  BookGenerator books_;
   std::uint32_t defined_count_ = 0;
   std::uint32_t rank_offset_ = 0;
   std::array<Event, 128> events_{};  // Drawn ahead. The last goes to a mid-day listing, if there is one.

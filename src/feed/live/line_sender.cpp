@@ -29,7 +29,7 @@ bool has_other_interface(const LineSenderOptions& options, std::uint32_t address
 }  // namespace
 
 LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster) {
-  LineSenderOptions options{.stream = cluster.stream,
+  LineSenderOptions options{.stream = cluster.get_wire_name(),
                             .source_address = feed.sender_addresses.at(0),
                             .mtu = cluster.mtu,
                             .multicast_ttl = cluster.multicast_ttl,

@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::size_t kMaxAnswerCount = 16;  // A further publisher repeats its request.
 constexpr std::size_t kExpectedRunCount = 64;
-constexpr int kMaxSendCount = 4;  // Of one send_repairs call.
+constexpr std::size_t kMaxSendCount = 4;  // Of one send_repairs call.
+constexpr std::int64_t kFirstStatusIntervalNs = 500 * kMicrosecondNs;
 constexpr std::int64_t kMaxBudgetBytes = 1 << 17;
 constexpr std::int64_t kNsPerByte = kSecondNs / FeedRepairServer::kBytesPerSecond;
 
@@ -66,11 +67,21 @@ void FeedRepairServer::send_repairs(std::int64_t now_ns) noexcept {
   if (answers_.empty()) return;
   budget_bytes_ =
       std::min(kMaxBudgetBytes, budget_bytes_ + (now_ns - std::exchange(budget_time_ns_, now_ns)) / kNsPerByte);
-  for (int count = 0; count < kMaxSendCount && budget_bytes_ > 0 && !answers_.empty(); ++count) {
+  for (std::size_t send_count = 0, idle_count = 0;
+       send_count < kMaxSendCount && idle_count < answers_.size() && budget_bytes_ > 0;) {
     answer_index_ = (answer_index_ + 1) % answers_.size();
-    if (send_batch(answers_[answer_index_])) continue;
-    send_status(answers_[answer_index_]);
-    answers_.erase(answers_.begin() + static_cast<std::ptrdiff_t>(answer_index_));
+    Answer& answer = answers_[answer_index_];
+    if (answer.status_count != 0 && now_ns < answer.next_status_ns) {
+      ++idle_count;
+      continue;
+    }
+    ++send_count;
+    idle_count = 0;
+    if (answer.status_count == 0 && send_batch(answer)) continue;
+    send_status(answer);
+    answer.next_status_ns = now_ns + (kFirstStatusIntervalNs << answer.status_count);
+    if (++answer.status_count == kStatusCount)
+      answers_.erase(answers_.begin() + static_cast<std::ptrdiff_t>(answer_index_));
   }
 }
 

@@ -20,6 +20,9 @@ namespace furlong {
 class FeedRepairServer {
  public:
   static constexpr std::int64_t kBytesPerSecond = 200'000'000;
+  // A status directly follows the repairs, so a queue that they have filled drops it, and the next request would wait
+  // for a timeout. It is sent this often at doubling intervals, unless that request replaces it.
+  static constexpr int kStatusCount = 8;
 
   // Throws what the KeyStore throws.
   FeedRepairServer(const EnvelopeOptions& options, std::size_t retained_bytes);
@@ -42,6 +45,8 @@ class FeedRepairServer {
     FeedRepairRanges ranges;
     std::size_t range_index = 0;
     std::uint64_t sequence = 0;  // Everything below it has been answered.
+    int status_count = 0;
+    std::int64_t next_status_ns = 0;
   };
 
   [[nodiscard]] std::uint64_t compute_cookie(const Endpoint& endpoint) noexcept;

@@ -103,12 +103,16 @@ bool ThreadedLineSender::Queue::push_message(const FeedBatch& message) noexcept 
   return true;
 }
 
-ThreadedLineSender::ThreadedLineSender(const LineSenderOptions& options, bool is_queue_enabled)
-    : is_queue_enabled_(is_queue_enabled), lines_(options) {
-  for (Queue* queue : {&queue_, &sent_queue_}) {
-    queue->messages.reserve(kMaxQueuedMessageCount);
-    queue->updates.reserve(kMaxQueuedUpdateCount);
+ThreadedLineSender::Partition::Partition(const LineSenderOptions& options) : lines(options) {
+  for (Queue* each_queue : {&queue, &sent_queue}) {
+    each_queue->messages.reserve(kMaxQueuedMessageCount);
+    each_queue->updates.reserve(kMaxQueuedUpdateCount);
   }
+}
+
+ThreadedLineSender::ThreadedLineSender(std::span<const LineSenderOptions> partitions, bool is_queue_enabled)
+    : is_queue_enabled_(is_queue_enabled) {
+  for (const LineSenderOptions& options : partitions) partitions_.push_back(std::make_unique<Partition>(options));
   Registry::get_instance().add_sender(this);
   try {
     start_thread();
@@ -129,33 +133,48 @@ ThreadedLineSender::~ThreadedLineSender() {
   send_queue();
   const std::int64_t start_ns = get_time_ns();
   for (std::int64_t now_ns = start_ns; now_ns - start_ns < kMaxLingerNs; now_ns = get_time_ns()) {
-    answer_requests();
-    if (now_ns - std::max(update_time_ns_, lines_.get_repair_time_ns()) >= kMinLingerNs) break;
+    std::int64_t activity_ns = update_time_ns_;
+    for (const auto& partition : partitions_) {
+      answer_requests(*partition);
+      activity_ns = std::max(activity_ns, partition->lines.get_repair_time_ns());
+    }
+    if (now_ns - activity_ns >= kMinLingerNs) break;
     std::this_thread::sleep_for(std::chrono::nanoseconds(kPollDurationNs));
   }
+}
+
+std::uint64_t ThreadedLineSender::count_failed_sends() const noexcept {
+  std::uint64_t count = 0;
+  for (const auto& partition : partitions_) {
+    const SocketStatistics& statistics = partition->lines.get_statistics();
+    count += statistics.send_errors.get() + statistics.sends_blocked.get();
+  }
+  return count;
 }
 
 void ThreadedLineSender::start_thread() {
   event_ = FileDescriptor(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!event_.is_open()) throw std::system_error(errno, std::generic_category(), "cannot create the sender's eventfd");
   descriptors_ = {{event_.get(), POLLIN, 0}};
-  for (const int descriptor : lines_.get_descriptors()) descriptors_.push_back({descriptor, POLLIN, 0});
+  for (const auto& partition : partitions_) {
+    for (const int descriptor : partition->lines.get_descriptors()) descriptors_.push_back({descriptor, POLLIN, 0});
+  }
   is_thread_blocked_ = false;
   const BlockedSignals blocked_signals;
   thread_ = std::make_unique<std::jthread>([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
 
-void ThreadedLineSender::send(const FeedBatch& message, const FeedClockBound& clock_bound,
+void ThreadedLineSender::send(std::size_t partition_index, const FeedBatch& message, const FeedClockBound& clock_bound,
                               std::int64_t now_ns) noexcept {
   calling_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);  // Both order the mutexes for is_call_interrupted.
-  send_or_queue(message, clock_bound, now_ns);
+  send_or_queue(*partitions_[partition_index], message, clock_bound, now_ns);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   calling_thread_.store({}, std::memory_order_relaxed);
 }
 
-void ThreadedLineSender::send_or_queue(const FeedBatch& message, const FeedClockBound& clock_bound,
-                                       std::int64_t now_ns) noexcept {
+void ThreadedLineSender::send_or_queue(Partition& partition, const FeedBatch& message,
+                                       const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept {
   if (std::exchange(needs_thread_, false)) [[unlikely]] {
     try {
       start_thread();
@@ -171,22 +190,23 @@ void ThreadedLineSender::send_or_queue(const FeedBatch& message, const FeedClock
       has_queued_messages_.load(std::memory_order_relaxed) && now_ns - queue_start_ns_ >= kMaxQueueDelayNs;
   std::unique_lock lock(lines_mutex_, std::defer_lock);
   if (!((spare_time_ns_ > 0 || is_overdue) && lock.try_lock())) {
-    if (is_queue_enabled_ && thread_ && queue_message(message, clock)) return;
+    if (is_queue_enabled_ && thread_ && queue_message(partition, message, clock)) return;
     lock.lock();
   }
   send_queue();
   const std::int64_t start_ns = get_time_ns();
-  send_message(message, clock);
+  send_message(partition, message, clock);
   call_end_ns_ = get_time_ns();
   send_duration_ns_ += (std::min(call_end_ns_ - start_ns, kMaxSendDurationNs) - send_duration_ns_) / 4;
-  answer_requests();  // The thread may have no CPU beside a caller that spins.
+  answer_requests(partition);  // The thread may have no CPU beside a caller that spins.
 }
 
-bool ThreadedLineSender::queue_message(const FeedBatch& message, const FeedClockState& clock) noexcept {
+bool ThreadedLineSender::queue_message(Partition& partition, const FeedBatch& message,
+                                       const FeedClockState& clock) noexcept {
   std::unique_lock lock(queue_mutex_);
-  const bool is_first = queue_.messages.empty();
-  if (!queue_.push_message(message)) return false;
-  queue_.clock = clock;
+  const bool is_first = !has_queued_messages_.load(std::memory_order_relaxed);
+  if (!partition.queue.push_message(message)) return false;
+  partition.queue.clock = clock;
   if (!is_first) return true;
   queue_start_ns_ = clock.call_time_ns;
   caller_cpu_.store(sched_getcpu(), std::memory_order_relaxed);
@@ -202,40 +222,50 @@ bool ThreadedLineSender::send_queue() noexcept {
     // The caller holds it for nanoseconds, and waking this thread would take it microseconds.
     for (int count = 0; !queue_mutex_.try_lock(); ++count) count < 1000 ? pause_cpu() : std::this_thread::yield();
     const std::scoped_lock lock(std::adopt_lock, queue_mutex_);
-    if (queue_.messages.empty()) return false;
-    std::swap(queue_, sent_queue_);
+    if (!has_queued_messages_.load(std::memory_order_relaxed)) return false;
+    for (const auto& partition : partitions_) {
+      if (!partition->queue.messages.empty()) std::swap(partition->queue, partition->sent_queue);
+    }
     has_queued_messages_.store(false, std::memory_order_relaxed);
   }
-  for (const FeedBatch& message : sent_queue_.messages) send_message(message, sent_queue_.clock);
-  sent_queue_.messages.clear();
-  sent_queue_.updates.clear();
+  for (const auto& partition : partitions_) {
+    Queue& queue = partition->sent_queue;
+    for (const FeedBatch& message : queue.messages) send_message(*partition, message, queue.clock);
+    queue.messages.clear();
+    queue.updates.clear();
+  }
   return true;
 }
 
-void ThreadedLineSender::send_message(const FeedBatch& message, const FeedClockState& clock) noexcept {
-  lines_.send(message);
-  clock_ = clock;
-  if (!message.updates.empty()) update_time_ns_ = clock.call_time_ns;
-  const SocketStatistics& statistics = lines_.get_statistics();
+void ThreadedLineSender::send_message(Partition& partition, const FeedBatch& message,
+                                      const FeedClockState& clock) noexcept {
+  partition.lines.send(message);
+  partition.clock = clock;
+  if (!message.updates.empty()) update_time_ns_ = std::max(update_time_ns_, clock.call_time_ns);
+  const SocketStatistics& statistics = partition.lines.get_statistics();
   if (statistics.send_errors.get() != 0 && !std::exchange(is_error_logged_, true)) [[unlikely]] {
     get_logger()->warn("a send failed, and further failures are only counted: {}",
                        std::generic_category().message(static_cast<int>(statistics.last_send_errno.get())));
   }
 }
 
-void ThreadedLineSender::answer_requests() noexcept {
+void ThreadedLineSender::answer_requests(Partition& partition) noexcept {
+  const FeedClockState& clock = partition.clock;
   std::function<std::int64_t()> get_source_time_ns;
-  if (get_time_ns() - clock_.call_time_ns < kMaxClockAgeNs)
-    get_source_time_ns = [this] { return clock_.bound.get_upper_bound_ns(get_time_ns()); };
-  lines_.answer_requests(clock_.session_start_ns, get_source_time_ns);
+  if (get_time_ns() - clock.call_time_ns < kMaxClockAgeNs)
+    get_source_time_ns = [&clock] { return clock.bound.get_upper_bound_ns(get_time_ns()); };
+  partition.lines.answer_requests(clock.session_start_ns, get_source_time_ns);
 }
 
 void ThreadedLineSender::run_thread(const std::stop_token& stop_token) noexcept {
   while (!stop_token.stop_requested()) {
     std::unique_lock lock(lines_mutex_);
     const bool has_sent = send_queue();
-    answer_requests();
-    const bool has_repairs = lines_.has_repairs();
+    bool has_repairs = false;
+    for (const auto& partition : partitions_) {
+      answer_requests(*partition);
+      has_repairs = has_repairs || partition->lines.has_repairs();
+    }
     lock.unlock();
     if (has_sent) {
       wait_for_queue(get_time_ns() + kPollDurationNs);
@@ -255,7 +285,7 @@ void ThreadedLineSender::wait_for_queue(std::int64_t deadline_ns) const noexcept
 void ThreadedLineSender::wait_for_event(bool has_repairs) noexcept {
   {
     const std::scoped_lock lock(queue_mutex_);
-    if (!queue_.messages.empty()) return;
+    if (has_queued_messages_.load(std::memory_order_relaxed)) return;
     is_thread_blocked_ = true;
   }
   const timespec timeout{0, kPollDurationNs};

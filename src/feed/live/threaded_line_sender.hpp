@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
@@ -16,29 +17,30 @@
 
 namespace furlong {
 
-// A LineSender for calls of any rate. A call sends at once while calls are further apart than a send takes. Faster ones
-// are queued for a thread, which joins all that came during its previous send. That thread also answers the publishers'
-// requests. It makes no message of its own.
+// A LineSender for each partition of a stream, for calls of any rate. A call sends at once while calls are further
+// apart than a send takes. Faster ones are queued for a thread, which joins all that came during its previous send.
+// That thread also answers the publishers' requests. It makes no message of its own.
 //
-// Invariant: messages leave in the order of the calls, and the thread does not block while one is queued. The
-// destructor, fork and exit send the queue.
+// Invariant: a partition's messages leave in the order of the calls, and the thread does not block while one is queued.
+// The destructor, fork and exit send the queue.
 class ThreadedLineSender {
  public:
   // The thread inherits the caller's affinity. Throws what LineSender throws, or std::system_error.
-  ThreadedLineSender(const LineSenderOptions& options, bool is_queue_enabled);
+  ThreadedLineSender(std::span<const LineSenderOptions> partitions, bool is_queue_enabled);
   ThreadedLineSender(const ThreadedLineSender&) = delete;
   ThreadedLineSender& operator=(const ThreadedLineSender&) = delete;
   // After recent updates, it first answers repair requests until they cease, for 20 ms to 1 s.
   ~ThreadedLineSender();
 
   // One thread calls it. Joined messages have the feed time of the first.
-  void send(const FeedBatch& message, const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept;
+  void send(std::size_t partition_index, const FeedBatch& message, const FeedClockBound& clock_bound,
+            std::int64_t now_ns) noexcept;
 
   // True in a signal handler that has interrupted send. The mutexes may then be locked by the calling thread.
   [[nodiscard]] bool is_call_interrupted() const noexcept {
     return calling_thread_.load(std::memory_order_relaxed) == std::this_thread::get_id();
   }
-  [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return lines_.get_statistics(); }
+  [[nodiscard]] std::uint64_t count_failed_sends() const noexcept;
 
  private:
   class Registry;
@@ -57,22 +59,35 @@ class ThreadedLineSender {
     [[nodiscard]] bool push_message(const FeedBatch& message) noexcept;
   };
 
+  struct Partition {
+    explicit Partition(const LineSenderOptions& options);
+
+    Queue queue;  // Under queue_mutex_. The others need lines_mutex_.
+    alignas(64) LineSender lines;
+    Queue sent_queue;
+    FeedClockState clock;
+  };
+
   void start_thread();
   void run_thread(const std::stop_token& stop_token) noexcept;
   // Both return once there may be work.
   void wait_for_queue(std::int64_t deadline_ns) const noexcept;
   void wait_for_event(bool has_repairs) noexcept;
 
-  void send_or_queue(const FeedBatch& message, const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept;
+  void send_or_queue(Partition& partition, const FeedBatch& message, const FeedClockBound& clock_bound,
+                     std::int64_t now_ns) noexcept;
   // False if the caller must send the queue and the message itself.
-  [[nodiscard]] bool queue_message(const FeedBatch& message, const FeedClockState& clock) noexcept;
+  [[nodiscard]] bool queue_message(Partition& partition, const FeedBatch& message,
+                                   const FeedClockState& clock) noexcept;
   // These need lines_mutex_.
   bool send_queue() noexcept;
-  void send_message(const FeedBatch& message, const FeedClockState& clock) noexcept;
-  void answer_requests() noexcept;
+  void send_message(Partition& partition, const FeedBatch& message, const FeedClockState& clock) noexcept;
+  static void answer_requests(Partition& partition) noexcept;
+
+  std::vector<std::unique_ptr<Partition>> partitions_;
 
   // Of the calling thread.
-  const bool is_queue_enabled_;
+  alignas(64) const bool is_queue_enabled_;
   std::atomic<std::thread::id> calling_thread_;
   bool needs_thread_ = false;  // In a child of fork.
   std::int64_t call_end_ns_ = 0;
@@ -81,17 +96,13 @@ class ThreadedLineSender {
   std::int64_t queue_start_ns_ = 0;
 
   alignas(64) std::mutex queue_mutex_;  // Locked after lines_mutex_.
-  Queue queue_;
   bool is_thread_blocked_ = false;
 
-  // Only hints for the thread, which reads the queue under its mutex.
+  // Both change only under queue_mutex_. Without it, they are hints.
   alignas(64) std::atomic<bool> has_queued_messages_ = false;
   std::atomic<int> caller_cpu_ = -1;
 
   alignas(64) std::mutex lines_mutex_;
-  LineSender lines_;
-  Queue sent_queue_;
-  FeedClockState clock_;
   std::int64_t update_time_ns_ = 0;  // The call time of the last message that had updates.
   bool is_error_logged_ = false;
 

@@ -33,13 +33,14 @@ std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostC
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters,
                      std::size_t hold_capacity)
-    : decoder_({cluster.stream, cluster.feed_keys}),
+    : decoder_({cluster.get_wire_name(), cluster.feed_keys}),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       max_deferral_ns_(cluster.max_age_ns / 4),
       arbiter_(config.hold_timeout_ns, get_wall_time_ns, hold_capacity, get_time_ns()),
-      repair_client_({cluster.stream, cluster.feed_keys}, cluster.get_max_datagram_size(), arbiter_) {
-  if (cluster.feed_clock == FeedClock::kProbed) prober_.emplace(EnvelopeOptions{cluster.stream, cluster.feed_keys});
+      repair_client_({cluster.get_wire_name(), cluster.feed_keys}, cluster.get_max_datagram_size(), arbiter_) {
+  if (cluster.feed_clock == FeedClock::kProbed)
+    prober_.emplace(EnvelopeOptions{cluster.get_wire_name(), cluster.feed_keys});
   for (SocketOptions& options : make_line_options(config, host)) {
     if (counters != nullptr) options.path = &add_path(*counters, PathKind::kFeedLine, lines_.size());
     options.is_coalescing_delay_allowed = false;
@@ -53,6 +54,16 @@ UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, con
   }
 }
 
+// Where the age counts from the arrival, one thread must see every arrival.
+std::shared_ptr<LineRacer> UdpSource::start_line_racer(const ClusterConfig& cluster, RacingWriter& writer) {
+  if (cluster.feed_clock == FeedClock::kArrival) return nullptr;
+  std::vector<std::shared_ptr<UdpSocket>> sockets(lines_.size());
+  std::ranges::transform(lines_, sockets.begin(), &Line::socket);
+  racer_ = std::make_shared<LineRacer>(cluster, sender_addresses_, sockets, writer);
+  for (std::size_t index = 0; index < lines_.size(); ++index) lines_[index].racer_queue = &racer_->get_queue(index);
+  return racer_;
+}
+
 void UdpSource::maintain_input() {
   for (Line& line : lines_) {
     line.socket->get_binding().follow_interface();
@@ -63,6 +74,7 @@ void UdpSource::maintain_input() {
 // The lines take turns of one receive call. A line with a backlog of new data keeps its turn, since the other one then
 // has mostly repeats, until the other's arrival bound is max_deferral_ns_ old (journal/deployed-form.md).
 const FeedBatch* UdpSource::poll(std::int64_t now_ns) noexcept {
+  if (racer_) racer_->report_poll(now_ns, get_arrival_bound_ns());
   bool has_polled_repairs = false;
   for (std::size_t turn_count = 0;;) {
     if (const FeedBatch* const message = arbiter_.take_message(get_scanned_time_ns(now_ns))) {
@@ -96,7 +108,9 @@ bool UdpSource::has_backlog() const noexcept {
 void UdpSource::read_line(Line& line, std::int64_t now_ns) noexcept {
   line.is_blocked = line.has_new_data = false;
   if (!line.datagrams.is_empty()) return;
-  const ReceiveResult result = line.socket->receive();
+  ReceiveResult result{.is_drained = false};
+  if (line.racer_queue != nullptr) result.batches = line.racer_queue->receive().batches;
+  if (result.batches.empty()) result = line.socket->receive();
   line.datagrams = {result.batches};
   line.is_drained = result.is_drained;
   if (result.is_drained) line.next_arrival_bound_ns = std::max(line.next_arrival_bound_ns, now_ns);

@@ -10,6 +10,7 @@
 #include "feed/feed_source.hpp"
 #include "feed/live/clock_probe.hpp"
 #include "feed/live/line_arbiter.hpp"
+#include "feed/live/line_racer.hpp"
 #include "feed/live/live_format.hpp"
 #include "feed/live/repair_client.hpp"
 #include "feed/live/repair_socket.hpp"
@@ -41,6 +42,8 @@ class UdpSource final : public FeedSource {
     return prober_ ? prober_->take_sample() : std::nullopt;
   }
   void forget_positions() noexcept override { arbiter_.forget_positions(); }
+  [[nodiscard]] std::shared_ptr<LineRacer> start_line_racer(const ClusterConfig& cluster,
+                                                            RacingWriter& writer) override;
 
   [[nodiscard]] std::size_t get_line_count() const noexcept { return lines_.size(); }
   [[nodiscard]] std::optional<NetworkInterface> get_interface(std::size_t line_index) const {
@@ -55,7 +58,7 @@ class UdpSource final : public FeedSource {
 
  private:
   // What a receive call returned, and the arbiter has not consumed.
-  struct DatagramQueue {
+  struct PendingDatagrams {
     std::span<const ReceivedBatch> batches;
     std::size_t offset = 0;  // In the first batch.
 
@@ -75,9 +78,10 @@ class UdpSource final : public FeedSource {
   struct Line {
     Counter datagram_counter{};
     std::int64_t arrival_bound_ns = 0;  // No later than the arrival of any datagram that the arbiter has not consumed.
-    std::unique_ptr<UdpSocket> socket;
+    std::shared_ptr<UdpSocket> socket;
+    DatagramQueue* racer_queue = nullptr;  // What a LineRacer has taken from the socket.
     std::unique_ptr<RepairSocket> repair_socket;
-    DatagramQueue datagrams;
+    PendingDatagrams datagrams;
     std::int64_t next_arrival_bound_ns = 0;  // Applies once `datagrams` is consumed.
     bool is_blocked = false;                 // The arbiter returned kRetry in its last turn.
     bool is_drained = true;                  // As of the last receive call.
@@ -110,10 +114,11 @@ class UdpSource final : public FeedSource {
   std::optional<SenderClockProber> prober_;  // With FeedClock::kProbed.
   LineArbiter arbiter_;
   FeedRepairClient repair_client_;
-  DatagramQueue repairs_;
+  PendingDatagrams repairs_;
   std::size_t repair_line_index_ = 0;     // Of repairs_.
   std::int64_t next_repair_poll_ns_ = 0;  // 0: the repair sockets may have more.
   std::vector<Line> lines_;
+  std::shared_ptr<LineRacer> racer_;
   std::size_t line_index_ = 0;  // Whose turn it is.
   std::array<std::uint64_t, static_cast<std::size_t>(FeedDropReason::kSender) + 1> drop_counts_{};
 };

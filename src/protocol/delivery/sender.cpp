@@ -16,6 +16,12 @@ constexpr std::int64_t kHeadCheckIntervalNs = 200 * kMicrosecondNs;
 constexpr std::int64_t kMaxHoldNs = 25 * kMicrosecondNs;
 constexpr std::uint64_t kPrefetchDistance = 64;
 
+// The link's batches are cut into fragments anyway, so larger datagrams inside them only save headers.
+ClusterConfig make_link_encoder_config(ClusterConfig config) {
+  config.mtu = 9000;
+  return config;
+}
+
 }  // namespace
 
 Sender::Sender(const HostContext& context, const SegmentView& view, std::size_t path_index, PathRace* race)
@@ -24,7 +30,7 @@ Sender::Sender(const HostContext& context, const SegmentView& view, std::size_t 
       path_index_(path_index),
       race_(race),
       decoder_(context.config, context.host_index, *decoder_counters_),
-      encoder_(context.config) {
+      encoder_(context.config.is_link() ? make_link_encoder_config(context.config) : context.config) {
   destinations_.reserve(ClusterConfig::kMaxHostCount);
 }
 
@@ -37,7 +43,8 @@ void Sender::select_destinations() noexcept {
     return;
   }
   for (const HostConfig& host : config.hosts) {
-    if (&host != &context_.get_host() && !host.is_removed)
+    if (&host != &context_.get_host() &&
+        (config.is_link() ? subscriptions_.contains(host.address) : config.takes_live_data(host)))
       destinations_.push_back({config.get_endpoint(host.address, Port::kLive)});
   }
 }
@@ -49,6 +56,10 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
     if (message.type != MessageType::kProbe) return;
     if (const auto probe = message.read<ProbeMessage>(); probe.purpose == ProbePurpose::kReceipt) {
       shard_sender_.on_receipt(probe, now_ns);
+    } else if (probe.purpose == ProbePurpose::kSubscription) {
+      if (!context_.config.is_link()) return;
+      shard_sender_.skip_batch_numbers(probe.batch_end_number);
+      if (subscriptions_.update_subscription(source.address, probe.nonce, now_ns)) select_destinations();
     } else if (probe.purpose < ProbePurpose::kLossReport) {
       answer_probe(context_, message, state_, {}, now_ns);
     } else if (state_ && message.epoch == state_->epoch) {
@@ -63,11 +74,15 @@ void Sender::on_datagrams(const DatagramBatch& batch, const Endpoint& source, st
 
 bool Sender::poll(std::int64_t now_ns) noexcept {
   if (context_.config.hosts.size() == 1) return false;
+  if (context_.config.is_link() && !subscriptions_.expire_subscriptions(now_ns)) [[unlikely]] {
+    stop();
+    return false;
+  }
   if (!state_ && now_ns >= next_head_check_ns_) {
     next_head_check_ns_ = now_ns + kHeadCheckIntervalNs;
     follow_head(now_ns);
   }
-  if (state_ && batch_.bytes.empty() && now_ns >= next_batch_ns_) encode_batch(now_ns);
+  if (state_ && batch_.bytes.empty() && is_batch_due(now_ns)) encode_batch(now_ns);
   const bool has_batch = !batch_.bytes.empty();
   if (has_batch && shard_sender_.is_active()) send_through_rotation(now_ns);
   if (!batch_.bytes.empty()) send_batch();
@@ -78,7 +93,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
     next_announcement_ns_ = now_ns + get_announcement_interval_ns(context_.config);
     if (path_index_ == 0) {
       context_.counters[Counter::kRedundantCopies].set(redundancy_.get_copy_count(now_ns));
-      announce_to_publishers(context_, state_, {}, true);
+      if (!context_.config.is_relayed) announce_to_publishers(context_, state_, {}, true);
     }
     if (view_.is_slot_blocked(state_->ring_position, std::exchange(announced_cursor_, view_.load_cursor())) &&
         !is_holding_batch()) {
@@ -88,12 +103,20 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
   return has_batch;
 }
 
+// A closed window only slows a backlog, and not even that if the ring could overwrite it.
+bool Sender::is_batch_due(std::int64_t now_ns) const noexcept {
+  if (now_ns >= next_batch_ns_) return true;
+  return has_backlog_ && (shard_sender_.is_window_open() ||
+                          view_.is_reached(state_->ring_position + context_.get_host().ring_slots / 2));
+}
+
 // Receivers see the skipped sequences as a hole, and repair it or take a snapshot.
 void Sender::follow_head(std::int64_t now_ns) noexcept {
   state_ = view_.read_head();
-  if (state_ && (state_->flags & kOriginFlag) == 0) state_.reset();
+  if (state_ && (state_->flags & kOriginFlag) == 0 && !context_.config.is_relayed) state_.reset();
   if (batch_.bytes.empty()) select_destinations();
   announced_cursor_ = 0;
+  drained_ns_ = now_ns;
   has_new_heartbeat_ = true;
   recent_sends_ = {};
   next_announcement_ns_ = kNoTimeNs;
@@ -104,7 +127,15 @@ void Sender::follow_head(std::int64_t now_ns) noexcept {
 void Sender::start_epoch(StreamState& state, std::int64_t now_ns) noexcept {
   shard_sender_.start_epoch(state.epoch, now_ns);
   next_batch_ns_ = next_heartbeat_ns_ = kNoTimeNs;
-  if (state.epoch_start.is_continuation()) {
+  if (context_.config.is_relayed) {
+    // It continues after the epoch's record if it has sent all before that.
+    const std::optional<StreamState> entry = std::exchange(epoch_entry_, std::nullopt);
+    if (entry && entry->epoch_ring_position == state.epoch_ring_position) {
+      const EpochStart epoch_start = state.epoch_start;
+      state = *entry;
+      state.epoch_start = epoch_start;
+    }
+  } else if (state.epoch_start.is_continuation()) {
     state.ring_position = state.epoch_ring_position;
     const FeedPosition position = view_.find_feed_position(state.ring_position).value_or(state.get_feed_position());
     state.next_sequence = state.epoch_start.get_first_sequence();
@@ -115,8 +146,16 @@ void Sender::start_epoch(StreamState& state, std::int64_t now_ns) noexcept {
   for (const Destination& destination : destinations_) context_.send_message(destination.endpoint, status);
 }
 
+// On a gateway it is only an estimate, which no age depends on.
+std::int64_t Sender::get_publisher_time_ns(std::int64_t now_ns) const noexcept {
+  if (!context_.config.is_relayed) [[likely]]
+    return now_ns;
+  return state_ && state_->clock_bound.is_known() ? now_ns - state_->clock_bound.offset_ns : kNoTimeNs;
+}
+
 void Sender::begin_data(std::int64_t now_ns) noexcept {
-  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address, state_->flags, now_ns);
+  encoder_.begin_data(MessageType::kLive, state_->epoch, context_.get_host().address, state_->flags,
+                      get_publisher_time_ns(now_ns));
 }
 
 void Sender::encode_batch(std::int64_t now_ns) noexcept {
@@ -124,12 +163,15 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   if (next_repeat_ns_ == kNoTimeNs) next_repeat_ns_ = now_ns + repeat_interval_ns_;
   std::int64_t interval_ns = kMinRepeatIntervalNs * (race_ ? 2 : std::ssize(destinations_));
   if (!is_holding_batch()) begin_data(now_ns);
-  std::int64_t end_time_ns = now_ns;
+  std::int64_t end_time_ns = context_.config.is_relayed ? kMaxTimeNs : now_ns;
   if (const std::size_t copy_count = redundancy_.get_copy_count(now_ns); copy_count != 0) [[unlikely]] {
     end_time_ns = std::max(end_time_ns, repeat_recent_updates(copy_count, now_ns));
   }
   const RecentSend send{state_->ring_position, now_ns};
-  if (!read_ring(end_time_ns)) {
+  const bool is_continued = read_ring(end_time_ns);
+  const std::int64_t max_wait_ns = now_ns - drained_ns_;
+  if (was_idle_) drained_ns_ = now_ns;
+  if (!is_continued) {
     state_.reset();
     next_head_check_ns_ = kNoTimeNs;
   } else if (!encoder_.is_empty()) {
@@ -146,16 +188,28 @@ void Sender::encode_batch(std::int64_t now_ns) noexcept {
   if (encoder_.is_empty()) return;
   hold_end_ns_ = kNoTimeNs;
   if (state_) next_batch_ns_ = pacer_.record_batch(state_->next_sequence, now_ns);
+  has_backlog_ = shard_sender_.is_active() && encoder_.is_full();
   if (shard_sender_.is_active()) {
-    next_batch_ns_ =
-        encoder_.is_full() ? now_ns : std::max(next_batch_ns_, now_ns + shard_sender_.get_batch_interval_ns());
+    next_batch_ns_ = has_backlog_ ? now_ns + ShardSender::kMaxBatchIntervalNs
+                                  : std::max(next_batch_ns_, now_ns + shard_sender_.get_batch_interval_ns());
     next_heartbeat_ns_ = now_ns + std::min(context_.config.max_age_ns / 8, kMaxRepeatIntervalNs);
   }
   batch_ = encoder_.finish_data();
-  if (path_index_ == 0) context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
+  if (path_index_ == 0) record_batch(max_wait_ns, now_ns);
   repeat_interval_ns_ = std::min(std::max(interval_ns, pacer_.get_min_repeat_interval_ns()), kMaxRepeatIntervalNs);
   next_repeat_ns_ = kNoTimeNs;
   was_idle_ = false;
+}
+
+// No update of batch_ has been in the ring for longer than max_wait_ns.
+void Sender::record_batch(std::int64_t max_wait_ns, std::int64_t now_ns) const noexcept {
+  context_.counters[Counter::kLiveBytesEncoded].add(batch_.bytes.size());
+  StageCounters& stage = context_.counters[DataStage::kSending];
+  if (!stage.is_sample_due(now_ns)) return;
+  const auto header = read_unaligned<DataHeader>(batch_.bytes);
+  if (header.update_count == 0) return;
+  stage.record_sample(get_publisher_time_ns(now_ns) - header.base.origin_time_ns, max_wait_ns,
+                      context_.config.max_age_ns, now_ns);
 }
 
 // A send of nothing but second copies would keep its thread from the next update for the duration of the call.
@@ -242,8 +296,9 @@ bool Sender::read_ring(std::int64_t end_time_ns) noexcept {
 bool Sender::follow_control_record(const Record& record) noexcept {
   state_->advance(record);
   if (record.update.kind == kFlagsRecord) next_announcement_ns_ = kNoTimeNs;
+  if (record.update.kind == kEpochRecord && context_.config.is_relayed) epoch_entry_ = state_;
   return record.update.kind != kInterruptRecord && record.update.kind != kEpochRecord &&
-         (state_->flags & kOriginFlag) != 0;
+         ((state_->flags & kOriginFlag) != 0 || context_.config.is_relayed);
 }
 
 // Stops at a control record, at one that originates after end_time_ns, or when the batch is full. Returns the count.
@@ -258,7 +313,10 @@ std::size_t Sender::add_updates(std::span<const RecordLine> records, std::int64_
 
 void Sender::send_through_rotation(std::int64_t now_ns) noexcept {
   for (Destination& destination : destinations_) destination.sent_size = 0;
-  shard_sender_.send_batch(std::exchange(batch_, {}), now_ns);
+  const DatagramBatch batch = std::exchange(batch_, {});
+  if (!context_.config.is_link()) return shard_sender_.send_batch(batch, now_ns, has_backlog_);
+  const FragmentHeader header = shard_sender_.encode_link_batch(batch, now_ns);
+  for (const Destination& destination : destinations_) shard_sender_.send_link_batch(header, destination.endpoint);
 }
 
 // Each destination has its own send buffer, so one that is full loses what another has taken.

@@ -10,6 +10,7 @@
 #include "protocol/host_context.hpp"
 #include "protocol/message_decoder.hpp"
 #include "protocol/relay/shard_sender.hpp"
+#include "protocol/sites/link_subscriptions.hpp"
 #include "protocol/streams/batch_pacer.hpp"
 #include "segment/segment_view.hpp"
 
@@ -19,6 +20,8 @@ namespace furlong {
 // reader of the ring and shares nothing else with the publishing thread. Whatever was committed during one send call
 // goes into the next, so batches grow with the load and no timer delays an update. Only a rotation of forwarding hosts
 // has a minimum interval between batches.
+//
+// On a gateway (config.is_relayed) it sends whatever epoch the host's receiver writes, to a site or over the link.
 //
 // A mirrored stream has a Sender for each group, and a host takes each update from the earlier one. They take turns: a
 // batch that the other has already begun to send waits briefly for a newer update (journal/racing-senders.md).
@@ -38,6 +41,14 @@ class Sender {
   // Sends at most one batch. Returns whether it did any work.
   bool poll(std::int64_t now_ns) noexcept;
 
+  // For a gateway that is no longer active. The next poll starts at the head of the ring.
+  void stop() noexcept {
+    state_.reset();
+    epoch_entry_.reset();
+    batch_ = {};
+    started_epoch_ = {};
+  }
+
   // While false, the thread may sleep between polls.
   [[nodiscard]] bool is_active() const noexcept { return state_.has_value(); }
   // Whether it has read updates that wait for a newer one.
@@ -53,11 +64,14 @@ class Sender {
     std::size_t sent_size = 0;  // Of batch_.
   };
 
+  [[nodiscard]] bool is_batch_due(std::int64_t now_ns) const noexcept;
   void select_destinations() noexcept;
   void follow_head(std::int64_t now_ns) noexcept;
   void start_epoch(StreamState& state, std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::int64_t get_publisher_time_ns(std::int64_t now_ns) const noexcept;
   void begin_data(std::int64_t now_ns) noexcept;
   void encode_batch(std::int64_t now_ns) noexcept;
+  void record_batch(std::int64_t max_wait_ns, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool hold_batch(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_overtaken() const noexcept;
   [[nodiscard]] bool read_ring(std::int64_t end_time_ns) noexcept;
@@ -79,6 +93,8 @@ class Sender {
   std::vector<Destination> destinations_;
   ShardSender shard_sender_{context_};
   std::optional<StreamState> state_;
+  std::optional<StreamState> epoch_entry_;  // On a gateway: state_ after the epoch record that ended it.
+  LinkSubscriptions subscriptions_;
   Epoch started_epoch_;
   std::array<RecordLine, 64> records_;  // Scratch space.
 
@@ -92,8 +108,10 @@ class Sender {
   DatagramBatch batch_;  // Not empty while a full socket buffer holds it up.
 
   bool was_idle_ = false;               // The last poll reached the head of the ring, and sent nothing.
+  std::int64_t drained_ns_ = 0;         // When a poll last reached the head of the ring.
   std::uint64_t announced_cursor_ = 0;  // At the last announcement.
   bool has_new_heartbeat_ = false;
+  bool has_backlog_ = false;              // The last batch was full, and went to the rotation.
   std::int64_t hold_end_ns_ = kNoTimeNs;  // Set while the encoder has an unfinished batch.
   std::int64_t next_batch_ns_ = kNoTimeNs;
   std::int64_t next_heartbeat_ns_ = kNoTimeNs;  // Unless the flags have changed.

@@ -18,7 +18,10 @@ class SenderLoop {
   bool poll() noexcept {
     const std::int64_t now_ns = context_.clock.read_time_ns();
     // A pass that sent is followed by the next at once, so one clock reading serves both.
-    if (has_sent_) context_.counters[Counter::kSenderMaxDutyCycleNs].raise_to(now_ns - pass_start_ns_);
+    if (has_sent_) {
+      context_.counters[Counter::kSenderMaxDutyCycleNs].raise_to(now_ns - pass_start_ns_);
+      context_.counters.add_busy_time(DaemonThread::kSender, now_ns - pass_start_ns_);
+    }
     pass_start_ns_ = now_ns;
     has_sent_ = poll_next_sender(now_ns) || (other_sender_ != nullptr && poll_next_sender(now_ns));
     if (now_ns >= next_receive_ns_) {

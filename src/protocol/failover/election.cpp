@@ -6,11 +6,12 @@
 namespace furlong {
 namespace {
 
-// In election timeouts.
+// In steps of kMinElectionTimeoutNs.
 constexpr std::int64_t kRestartFactor = 2;     // Lets a standby that has followed the stream go first.
-constexpr std::int64_t kIncompleteFactor = 3;  // Lets a standby that would lose no state go first.
+constexpr std::int64_t kIncompleteFactor = 2;  // Lets a standby that would lose no state go first.
 constexpr std::int64_t kStartFactor = 5;       // Lets the first publisher of the configuration win a common start.
-constexpr std::int64_t kDeficitFactor = 5;     // Lets the hosts of a running publisher recover first.
+// In election timeouts. Lets the hosts of a running publisher recover first.
+constexpr std::int64_t kDeficitFactor = 5;
 
 // By backoff level: the time from a displacement to the next takeover from a publisher that may still be running.
 constexpr std::array<std::int64_t, 6> kBackoffNs{
@@ -20,6 +21,8 @@ constexpr std::uint32_t kLongLevel = 3;
 constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 // A continuation costs no update, so the backoff delays it only while stalls follow each other within this time.
 constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
+// The default takeover_timeout. A shorter one does not shorten the limit of the stale time.
+constexpr std::int64_t kMinStallTimeoutNs = 20 * kMillisecondNs;
 
 }  // namespace
 
@@ -38,7 +41,7 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   const std::int64_t timeout_ns = stream.are_all_restarted ? kMinElectionTimeoutNs : get_election_timeout_ns(config);
   const std::uint32_t level = get_backoff_level(backoff);
   const bool is_complete = candidate.completeness != Completeness::kLess && !stream.is_isolated;
-  const std::int64_t loss_factor = is_complete ? 1 : kIncompleteFactor;
+  const std::int64_t loss_factor = is_complete ? 0 : kIncompleteFactor;
   const std::int64_t start_factor = stream.has_advanced             ? 0
                                     : candidate.can_continue        ? 1
                                     : !candidate.is_first_publisher ? kStartFactor
@@ -54,9 +57,11 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
     unit_ns = std::min(config.takeover_timeout_ns << 2 * (has_stalls ? level : 0), timeout_ns);
     if (candidate.is_backlog_full) std::tie(unit_ns, tolerance_ns) = std::pair(config.takeover_timeout_ns, 0);
   }
-  // Standbys wait in the order of the configuration, so that they rarely start epochs at the same time.
+  // Only the first unit tolerates a stall of the stream. The steps after it order the standbys, so a long
+  // takeover_timeout does not lengthen them.
   const std::int64_t silence_wait_ns =
-      std::max(loss_factor * unit_ns + start_factor * timeout_ns, tolerance_ns) + candidate.rank * unit_ns / 2;
+      std::max(unit_ns + (loss_factor + start_factor) * kMinElectionTimeoutNs, tolerance_ns) +
+      candidate.rank * std::min(unit_ns, kMinElectionTimeoutNs) / 2;
   TakeoverPlan plan{kSilence, INT64_MAX};
   const auto consider = [&](TakeoverReason reason, std::int64_t wait_ns, std::uint32_t backoff_level) {
     const auto delay_ns = std::max<std::int64_t>({wait_ns, kBackoffNs[backoff_level] - backoff.elapsed_ns, 0});
@@ -77,6 +82,13 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   if (stream.silence_ns >= timeout_ns / 2 || !stream.has_witness) return plan;  // Only the rule for silence applies.
   consider(kDeficit, get_deficit_limit_ns(config, stream) + candidate.rank * timeout_ns / 2 - stream.deficit_ns,
            std::max(stream.is_feed_late ? 0 : level, cutoff_level));
+  if (stream.stale_ns != 0 && candidate.can_continue) {
+    // Each stall is shorter than takeover_timeout, so one is never enough. They may follow the active role, as in an
+    // overload, so a displaced publisher waits.
+    const std::int64_t limit_ns = 3 * std::max(config.takeover_timeout_ns, kMinStallTimeoutNs) / 2;
+    consider(kDeficit, limit_ns + candidate.rank * limit_ns / 4 - stream.stale_ns,
+             level == 0 ? 0 : std::max(level, kLongLevel));
+  }
   return plan;
 }
 

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "metrics/takeover_reason.hpp"
 #include "protocol/cluster_config.hpp"
 
 // When a standby starts an epoch. Only availability depends on it: two live epochs both carry true prices.
@@ -26,9 +27,11 @@ struct StreamHealth {
   // The time in which this standby would have served readers better, less that in which it would not. 0 while the
   // stream is timely.
   std::int64_t deficit_ns = 0;
+  std::int64_t stale_ns = 0;                // The same for the part of each silence in which readers were stale.
   std::int64_t tolerance_ns = 0;            // This standby could as well have a stall of this length itself.
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
+  std::uint64_t missing_count = 0;          // With is_ahead, the stream's updates that this standby's host lacks.
   bool is_ahead = false;           // Another host has more of the session of this standby's feed than its own host.
   bool has_epoch = false;          // Some host has reported its state in the followed one.
   bool has_advanced = false;       // Any epoch has, since this process started.
@@ -48,7 +51,7 @@ enum class Completeness : std::uint8_t { kLess, kSame, kMore };
 struct Candidate {
   Completeness completeness = Completeness::kSame;
   bool can_continue = false;      // Its epoch would cost readers no gap.
-  bool is_backlog_full = false;   // A longer wait could end that.
+  bool is_backlog_full = false;   // A longer wait could end that, or keep readers stale for the rest of a burst.
   bool is_in_epoch = false;       // Its host has entered the highest epoch that it has heard of.
   bool has_missed_epoch = false;  // It does not even follow that one.
   bool is_late = false;           // Its epoch would make nothing fresh.
@@ -62,8 +65,6 @@ struct Backoff {
   std::uint32_t level = 0;
   std::int64_t elapsed_ns = 0;  // Since the last displacement.
 };
-
-enum class TakeoverReason : std::uint8_t { kHandover, kMoreComplete, kSilence, kDeficit };
 
 struct TakeoverPlan {
   TakeoverReason reason = TakeoverReason::kSilence;

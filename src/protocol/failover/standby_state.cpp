@@ -9,6 +9,8 @@ namespace furlong {
 namespace {
 
 constexpr std::uint64_t kMinCatchUpDistance = 2048;
+constexpr std::uint64_t kComparisonSliceSize = 2048;
+constexpr std::uint64_t kWriteSliceSize = 4096;  // Nearly one full send call.
 
 }  // namespace
 
@@ -16,7 +18,7 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
                            bool is_feed_shared)
     : config_(config),
       writer_(writer),
-      table_(config.max_instruments, config.user_kind_count),
+      table_(config.max_instruments, config.user_kind_count, config.book_depth),
       retained_(config.retained_feed_updates, config.count_publishers() > 1),
       first_sequence_(first_sequence),
       max_write_count_(std::min(config.retained_feed_updates, writer.get_geometry().ring_slots / 4 * 3)),
@@ -25,7 +27,10 @@ StandbyState::StandbyState(const ClusterConfig& config, SegmentWriter& writer, s
 void StandbyState::replay_updates(std::uint64_t max_count) noexcept {
   for (std::uint64_t count = std::min(max_count, get_pending_count()); count != 0;) {
     const auto batch = std::span(batch_).first(std::min<std::uint64_t>(batch_.size(), count));
-    for (Update& update : batch) update = retained_.get_entry(table_index_++).update;
+    for (Update& update : batch) {
+      update = retained_.get_entry(table_index_++).update;
+      has_trade_summaries_ |= update.kind == UpdateKind::kTradeSummary;
+    }
     table_.apply(batch);
     count -= batch.size();
   }
@@ -62,7 +67,7 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   refusal_sequence_ = stated_sequence_ = 0;
   comparator_ = {};
   own_install_position_.reset();
-  has_copied_stream_ = false;
+  has_copied_stream_ = has_trade_summaries_ = false;
   // Nothing shows that an unsequenced session starts with the trading day.
   if (!is_empty(position) || is_unsequenced_session(position.session_id)) clear_table(position.next_sequence);
 }
@@ -109,17 +114,27 @@ void StandbyState::restart_from_segment() noexcept {
   has_copied_stream_ = false;
 }
 
-void StandbyState::compare_with_stream(std::uint64_t min_count) noexcept {
+void StandbyState::compare_with_stream(std::uint64_t min_count, std::uint64_t max_count) noexcept {
   if (!is_segment_in_session()) return;
   check_skipped_symbols();  // A feed that trails by a whole ring is at the compared position only now.
-  comparator_.compare_updates(retained_, writer_, min_count);
+  comparator_.compare_updates(retained_, writer_, min_count, max_count);
   check_skipped_symbols();
   if (comparator_.is_diverged()) on_divergence();
 }
 
+void StandbyState::advance_comparison(std::uint64_t min_count, bool has_stream_backlog) noexcept {
+  if (!is_segment_verified()) return compare_with_stream(min_count);
+  // The rest of each buffer is for what arrives until the next call.
+  const std::uint64_t max_lag = std::min(retained_.get_capacity(), writer_.get_geometry().ring_slots) / 4 * 3;
+  const std::uint64_t excess = std::max(comparator_.measure_lag(retained_, writer_), max_lag) - max_lag;
+  compare_with_stream(min_count, std::max(excess, has_stream_backlog ? 0 : kComparisonSliceSize));
+}
+
 void StandbyState::check_skipped_symbols() noexcept {
-  if (has_skipped_symbols() && comparator_.can_compare_symbols(retained_, writer_))
-    static_cast<void>(comparator_.compare_symbols(apply_pending_updates(), retained_, writer_));
+  if (!has_skipped_symbols() || !comparator_.can_compare_symbols(retained_, writer_)) return;
+  // After a restart the feed is far ahead of the segment, which would wait for the replay of that lead.
+  replay_updates(std::max(comparator_.find_feed_index(retained_).value_or(0), table_index_) - table_index_);
+  static_cast<void>(comparator_.compare_symbols(table_, retained_, writer_));
 }
 
 // With the ids of another handler, only what its own feed has stated since counts. A shared feed that differs is wrong.
@@ -141,15 +156,41 @@ bool StandbyState::reconcile_tables() noexcept {
                      (retained_.get_indexes().get_size() != 0 || table_.get_position().instrument_count != 0);
   if (is_compared) {
     compare_with_stream(1);
-    is_compared = comparator_.compare_symbols(apply_pending_updates(), retained_, writer_, is_feed_shared_);
+    is_compared = comparator_.can_compare_symbols(retained_, writer_) &&
+                  comparator_.compare_symbols(apply_pending_updates(), retained_, writer_, is_feed_shared_);
     if (comparator_.is_diverged()) on_divergence();
   }
   // A shared feed may differ where it could not be compared, so that part is taken from the stream too.
   const bool needs_copy =
       writer_.get_state().coverage < get_table_coverage() || (is_feed_shared_ && comparator_.has_skipped_updates());
-  const std::optional<std::uint64_t> index = needs_copy ? find_extension() : std::nullopt;
-  if (index) copy_table(*index);
+  // A table without a feed gap is not worth a gap for every reader if the stream has each of its fields again. It would
+  // still give a later listing a volume, so the feed must be one that states volumes.
+  const bool may_be_equal = get_table_coverage() == FeedCoverage{} && writer_.get_state().coverage != FeedCoverage{};
+  const auto index = may_be_equal ? find_retained_index() : needs_copy ? find_extension() : std::nullopt;
+  if (index && (!may_be_equal || (has_segment_every_field(*index) && has_trade_summaries_))) copy_table(*index);
   return is_compared || index;
+}
+
+bool StandbyState::has_segment_every_field(std::uint64_t next_index) noexcept {
+  const std::span<const InstrumentState> entries = apply_pending_updates().get_entries();
+  const StreamState& segment = writer_.get_state();
+  writer_.flush_table();
+  return std::ranges::all_of(
+      std::views::iota(0U, static_cast<std::uint32_t>(entries.size())), [&](std::uint32_t instrument_id) {
+        const InstrumentState& own = entries[instrument_id];
+        InstrumentState entry =
+            instrument_id < segment.instrument_count ? writer_.get_entry(instrument_id) : InstrumentState{};
+        const auto has_own_fields = [&] {
+          return (own.valid_fields & ~detail::get_valid_fields(entry, segment.feed_gap)) == 0 &&
+                 ((own.valid_fields & kUserValuesValid) == 0 || (own.user_kinds & ~entry.user_kinds) == 0);
+        };
+        for (std::uint64_t index = next_index; index != retained_.get_indexes().end && !has_own_fields(); ++index) {
+          const Update& update = retained_.get_entry(index).update;
+          if (update.instrument_id == instrument_id)
+            detail::apply_update(entry, update, segment.next_sequence, segment.feed_gap);
+        }
+        return has_own_fields();
+      });
 }
 
 bool StandbyState::is_segment_in_session() const noexcept {
@@ -184,8 +225,12 @@ FeedCoverage StandbyState::get_coverage() const noexcept {
 }
 
 std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
+  return get_table_coverage() < writer_.get_state().coverage ? std::nullopt : find_retained_index();
+}
+
+std::optional<std::uint64_t> StandbyState::find_retained_index() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (get_table_coverage() < segment.coverage || !is_segment_verified() || !has_segment_stated_loss() ||
+  if (!is_segment_verified() || !has_segment_stated_loss() ||
       segment.get_feed_position().next_sequence <= refusal_sequence_ ||
       (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence)) {
     return std::nullopt;
@@ -211,10 +256,15 @@ void StandbyState::copy_table(std::uint64_t next_index) noexcept {
 }
 
 void StandbyState::write_retained(const Range& indexes) noexcept {
-  writer_.append_updates(indexes.get_size(), [&](std::uint64_t offset) {
-    const RetainedFeed::Entry& entry = retained_.get_entry(indexes.begin + offset);
-    return TimedUpdateView{entry.update, entry.origin_time_ns};
-  });
+  for (std::uint64_t begin = indexes.begin; begin < indexes.end; begin += kWriteSliceSize) {
+    writer_.append_updates(std::min(indexes.end - begin, kWriteSliceSize), [&](std::uint64_t offset) {
+      const RetainedFeed::Entry& entry = retained_.get_entry(begin + offset);
+      return TimedUpdateView{entry.update, entry.origin_time_ns};
+    });
+    if (write_observer_ == nullptr || indexes.end - begin <= kWriteSliceSize) continue;
+    writer_.commit();
+    (*write_observer_)();
+  }
 }
 
 void StandbyState::install_table(const Epoch& epoch, std::uint64_t flags) noexcept {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 
 #include "protocol/cluster_config.hpp"
@@ -37,7 +38,7 @@ class StandbyState {
   }
   // It also ends the retained feed.
   void apply_gap(std::uint64_t next_sequence) noexcept;
-  // No table that vouches for an update from before that message may replace its own. 0 ends this.
+  // No table that vouches for an update from before that message may replace its own.
   void set_stated_sequence(std::uint64_t sequence) noexcept { stated_sequence_ = sequence; }
   // `updates` are not validated, and are exact before the message next_sequence.
   void load_snapshot(std::uint64_t next_sequence, std::span<const Update> updates) noexcept;
@@ -45,11 +46,16 @@ class StandbyState {
   void restart_from_segment() noexcept;
 
   // Does nothing for fewer than min_count new records.
-  void compare_with_stream(std::uint64_t min_count) noexcept;
+  void compare_with_stream(std::uint64_t min_count, std::uint64_t max_count = UINT64_MAX) noexcept;
+  // The periodic form, which compares a slice. Its host's readers wait for the same thread, so during a backlog of the
+  // stream a verified standby compares only what would soon be overwritten (journal/crashes-at-the-peak.md).
+  void advance_comparison(std::uint64_t min_count, bool has_stream_backlog) noexcept;
   // Compares the symbols and copies the segment's table, where that is needed. False if it read no whole table.
   bool reconcile_tables() noexcept;
   [[nodiscard]] const StreamComparator& get_comparator() const noexcept { return comparator_; }
 
+  // The retained updates that the table lacks.
+  [[nodiscard]] std::uint64_t get_pending_count() const noexcept { return retained_.get_indexes().end - table_index_; }
   StateTable& apply_pending_updates() noexcept;  // Returns its own table.
   [[nodiscard]] const RetainedFeed& get_retained_feed() const noexcept { return retained_; }
   // That of a stream with all of its updates.
@@ -72,6 +78,8 @@ class StandbyState {
   [[nodiscard]] std::uint64_t get_max_write_count() const noexcept { return max_write_count_; }
   // Appends the retained updates with `indexes` to the segment.
   void write_retained(const Range& indexes) noexcept;
+  // Unless `observer` is null, write_retained commits slices of the updates, and calls it between them.
+  void set_write_observer(const std::function<void()>* observer) noexcept { write_observer_ = observer; }
   // Installs its table as the start of `epoch`.
   void install_table(const Epoch& epoch, std::uint64_t flags) noexcept;
 
@@ -79,8 +87,6 @@ class StandbyState {
   // The table overlaps cache misses only within a call (journal/linked-standby.md).
   static constexpr std::uint64_t kTableBatchSize = 128;
 
-  // The retained updates that the table lacks.
-  [[nodiscard]] std::uint64_t get_pending_count() const noexcept { return retained_.get_indexes().end - table_index_; }
   void replay_updates(std::uint64_t max_count) noexcept;
   void skip_by_copying() noexcept;
   // For updates that would overwrite pending ones.
@@ -91,8 +97,12 @@ class StandbyState {
   [[nodiscard]] bool is_segment_usable() const noexcept {
     return is_segment_in_session() && !comparator_.is_diverged();
   }
-  // The first retained update that the segment lacks, if they continue it and its table is at least as complete.
+  // The first retained update that the segment lacks, if they continue it.
+  [[nodiscard]] std::optional<std::uint64_t> find_retained_index() const noexcept;
+  // The same, if its table is at least as complete.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept;
+  // With the retained updates from next_index on. Its own table has no feed gap.
+  [[nodiscard]] bool has_segment_every_field(std::uint64_t next_index) noexcept;
   [[nodiscard]] bool has_segment_stated_loss() const noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   // A matching update proves only that its own instrument has the same id.
@@ -109,14 +119,16 @@ class StandbyState {
   std::uint64_t table_index_ = 0;                  // The first retained update that the table lacks.
   std::array<Update, 2 * kTableBatchSize> batch_;  // Scratch space for the table's input.
   StreamComparator comparator_;
+  const std::function<void()>* write_observer_ = nullptr;
   std::uint64_t first_sequence_;
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
   std::uint64_t generation_ = 0;
-  // The position of its last refused call. Only a segment beyond this sequence can have that call's updates.
+  // The position of its last refused call or reported loss. Only a segment beyond it can have those updates.
   std::uint64_t refusal_sequence_ = 0;
   std::uint64_t stated_sequence_ = 0;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
+  bool has_trade_summaries_ = false;                   // Its table has had one from a message of this session.
   bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.
 };
 

@@ -1,5 +1,6 @@
 #include "protocol/failover/stream_comparator.hpp"
 
+#include <bitset>
 #include <utility>
 
 namespace furlong {
@@ -18,6 +19,44 @@ std::uint64_t find_common_end(const EpochStart& start, const Epoch& ancestor) no
   }
   return 0;
 }
+
+// Which ids the updates of `feed` define, from first_index on. It reads them once for each block of ids, without an
+// allocation, so query the ids in ascending order.
+class DefinitionIndex {
+ public:
+  DefinitionIndex(const RetainedFeed& feed, std::uint64_t first_index) noexcept
+      : feed_(feed), first_index_(first_index) {}
+
+  [[nodiscard]] bool has_any(std::uint32_t instrument_id) noexcept {
+    load_block(instrument_id / kBlockSize);
+    return defined_ids_[instrument_id % kBlockSize];
+  }
+  [[nodiscard]] bool has_non_refresh(std::uint32_t instrument_id) noexcept {
+    load_block(instrument_id / kBlockSize);
+    return non_refresh_ids_[instrument_id % kBlockSize];
+  }
+
+ private:
+  static constexpr std::uint32_t kBlockSize = 1U << 17U;
+
+  void load_block(std::uint32_t block_index) noexcept {
+    if (std::exchange(block_index_, block_index) == block_index) return;
+    defined_ids_.reset();
+    non_refresh_ids_.reset();
+    for (std::uint64_t index = first_index_; index < feed_.get_indexes().end; ++index) {
+      const Update& update = feed_.get_entry(index).update;
+      if (update.kind != UpdateKind::kDefinition || update.instrument_id / kBlockSize != block_index) continue;
+      defined_ids_[update.instrument_id % kBlockSize] = true;
+      if ((update.flags & kRefreshFlag) == 0) non_refresh_ids_[update.instrument_id % kBlockSize] = true;
+    }
+  }
+
+  const RetainedFeed& feed_;
+  std::uint64_t first_index_;
+  std::uint32_t block_index_ = UINT32_MAX;
+  std::bitset<kBlockSize> defined_ids_;
+  std::bitset<kBlockSize> non_refresh_ids_;
+};
 
 }  // namespace
 
@@ -54,8 +93,8 @@ void StreamComparator::confirm_moved_symbol(const StateTable& table) noexcept {
   needs_symbol_check_ = true;
 }
 
-void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer,
-                                       std::uint64_t min_count) noexcept {
+void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
+                                       std::uint64_t max_count) noexcept {
   const StreamState& segment = writer.get_state();
   const bool is_new_table = ring_position_ < segment.install_ring_position;
   // The table of another epoch may have another handler's ids.
@@ -77,9 +116,12 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
   if (segment.instrument_count == 0 && ring_position_ == segment.ring_position) matched_end_ = segment.next_sequence;
   if (segment.ring_position - ring_position_ < min_count) return;
   const Range sequences = feed.get_sequences();
+  // A restarted standby repairs many records that precede its feed.
+  if (!is_diverged_ && segment.get_feed_position().next_sequence < sequences.begin) return skip_records(segment);
   const std::uint64_t end_index = feed.get_indexes().end;
+  const std::uint64_t end_position = ring_position_ + std::min(segment.ring_position - ring_position_, max_count);
   std::uint64_t index = kNoIndex;
-  for (Record record = awaited_record_.value_or(Record{}); ring_position_ != segment.ring_position && !is_diverged_;
+  for (Record record = awaited_record_.value_or(Record{}); ring_position_ != end_position && !is_diverged_;
        ++ring_position_, awaited_record_.reset()) {
     if (!awaited_record_ && !writer.read_record(ring_position_, record))
         [[unlikely]] {  // It is overwritten or damaged.
@@ -121,7 +163,8 @@ void StreamComparator::compare_updates(const RetainedFeed& feed, const SegmentWr
         return entry.feed_sequence == sequence + 1 + offset && !continues_message(next) &&
                is_identical(entry.update, next);
       };
-      const auto count = is_partial ? 0 : writer.count_matching_records(ring_position_ + 1, end_index - index, matches);
+      const std::uint64_t max_run_size = std::min(end_index - index, end_position - ring_position_ - 1);
+      const auto count = is_partial ? 0 : writer.count_matching_records(ring_position_ + 1, max_run_size, matches);
       index += count;
       matched_end_ += count;
       ring_position_ += count;
@@ -136,16 +179,10 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
                                        bool is_feed_shared) noexcept {
   // The one that is ahead may have changed a symbol since the position that both have reached.
   if (!can_compare_symbols(feed, writer)) return false;
-  const std::uint64_t first_index = feed.find_index(position_).value_or(0);
+  const std::uint64_t first_index = find_feed_index(feed).value_or(0);
   const bool has_skipped_symbols = std::exchange(needs_symbol_check_, false) && !is_feed_shared;
   checked_instrument_count_ = writer.get_state().instrument_count;
-  const auto is_redefined = [&](std::uint32_t instrument_id, std::uint8_t ignored_flags) {
-    return std::ranges::any_of(std::views::iota(first_index, feed.get_indexes().end), [&](std::uint64_t index) {
-      const RetainedFeed::Entry& entry = feed.get_entry(index);
-      return entry.update.kind == UpdateKind::kDefinition && entry.update.instrument_id == instrument_id &&
-             (entry.update.flags & ignored_flags) == 0;
-    });
-  };
+  DefinitionIndex later_definitions(feed, first_index);
   writer.flush_table();
   const auto get_published_entry = [&](std::uint32_t instrument_id) {
     return instrument_id < writer.get_state().instrument_count ? writer.get_entry(instrument_id) : InstrumentState{};
@@ -161,13 +198,13 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
       const std::uint32_t published_id = writer.find_symbol_id(own.symbol);
       is_diverged_ = published_id != instrument_id &&
                      has_valid_symbol(get_published_entry(published_id), writer.get_state()) &&
-                     !is_redefined(instrument_id, 0);
+                     !later_definitions.has_any(instrument_id);
       if (is_diverged_ && !is_own_valid) moved_symbol_.emplace(own.symbol, published_id);
       continue;
     }
-    if (!has_match() && own.symbol == published.symbol && !is_redefined(instrument_id, kRefreshFlag))
+    if (!has_match() && own.symbol == published.symbol && !later_definitions.has_non_refresh(instrument_id))
       match_sequence_ = published.sequence;
-    is_diverged_ = own.symbol != published.symbol && !is_redefined(instrument_id, 0);
+    is_diverged_ = own.symbol != published.symbol && !later_definitions.has_any(instrument_id);
   }
   if (has_match() || is_diverged_ || is_feed_shared) return true;
   // A stream without any valid symbol still has those from before its feed gap. They match only if none differs.
@@ -177,7 +214,8 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     if (has_valid_symbol(published, writer.get_state())) return true;
     if (instrument_id >= count || !has_valid_symbol(table.get_entries()[instrument_id], table.get_position())) continue;
     if (published.symbol != table.get_entries()[instrument_id].symbol) return true;
-    if (!is_redefined(instrument_id, kRefreshFlag)) match_sequence = std::min(match_sequence, published.sequence);
+    if (!later_definitions.has_non_refresh(instrument_id))
+      match_sequence = std::min(match_sequence, published.sequence);
   }
   match_sequence_ = match_sequence;
   return true;

@@ -28,13 +28,25 @@ namespace furlong {
 class StreamComparator {
  public:
   // Compares every update that both have and that it has not seen, if the ring has at least min_count new records.
-  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count) noexcept;
+  // It stops after max_count records.
+  void compare_updates(const RetainedFeed& feed, const SegmentWriter& writer, std::uint64_t min_count,
+                       std::uint64_t max_count = UINT64_MAX) noexcept;
+  // The most records of the ring, or updates of `feed`, that follow the compared ones. UINT64_MAX if unknown.
+  [[nodiscard]] std::uint64_t measure_lag(const RetainedFeed& feed, const SegmentWriter& writer) const noexcept {
+    const std::optional<std::uint64_t> index = find_feed_index(feed);
+    return index ? std::max(writer.get_state().ring_position - ring_position_, feed.get_indexes().end - *index)
+                 : UINT64_MAX;
+  }
+  // The first update of `feed` that it has yet to compare.
+  [[nodiscard]] std::optional<std::uint64_t> find_feed_index(const RetainedFeed& feed) const noexcept {
+    return feed.find_index(position_);
+  }
   // False if the distance between the two would leave the result of compare_symbols open.
   [[nodiscard]] bool can_compare_symbols(const RetainedFeed& feed, const SegmentWriter& writer) const noexcept {
-    return feed.find_index(position_) && writer.has_same_symbols_since(ring_position_);
+    return find_feed_index(feed) && writer.has_same_symbols_since(ring_position_);
   }
-  // Compares the symbol of each id, and the id of each symbol, that both tables know. `table` has all of `feed`.
-  // Unless is_feed_shared, symbols from before a feed gap count too. Returns can_compare_symbols.
+  // Compares the symbol of each id, and the id of each symbol, that both tables know. `table` has `feed` at least up to
+  // find_feed_index. Unless is_feed_shared, symbols from before a feed gap count too. Returns can_compare_symbols.
   [[nodiscard]] bool compare_symbols(const StateTable& table, const RetainedFeed& feed, SegmentWriter& writer,
                                      bool is_feed_shared = false) noexcept;
   // True if the difference is a symbol from before its own feed gap, which may have moved to another id in that gap.

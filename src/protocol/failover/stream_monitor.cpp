@@ -1,5 +1,7 @@
 #include "protocol/failover/stream_monitor.hpp"
 
+#include "protocol/status_message.hpp"
+
 namespace furlong {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr std::uint32_t kWitnessCount = 4;                          // In one ro
 constexpr std::size_t kMaxQuorumSize = 32;                          // Limits the number of rounds in a large cluster.
 constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer than a restart or a scheduling delay.
 constexpr std::int64_t kDelayMarginNs = 2 * kMillisecondNs;         // The longest interval between a sender's batches.
+// A silence of max_age divided by this harms no reader, and slow forwarding hosts cause it with any publisher.
+constexpr std::int64_t kSilenceMarginDivisor = 16;
 // Of a witness probe from a standby that has seen no epoch advance since its start.
 constexpr std::uint64_t kRestartedStandbyNonce = 1;
 
@@ -18,7 +22,7 @@ void StreamMonitor::track_epoch(const StandbyStatus& own) noexcept {
   silence_ = {};
   silence_.restart(own);
   service_ = silence_;
-  deficit_ns_ = 0;
+  deficit_ = stale_time_ = {};
   health_.is_feed_late = false;
   min_uncarried_arrival_ns_ = INT64_MAX;
   witnesses_.reset();
@@ -43,10 +47,15 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
   }
   multicast_.on_status(message, status, now_ns);
   if (message.epoch != epoch_ || epoch_ == Epoch{}) return;
+  if (inheritance_ns_ == kNoTimeNs) {
+    inheritance_ns_ = now_ns;
+    inherited_delay_ns_ = status.feed_mark.repeated_delay_ms * kMillisecondNs;
+  }
   if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
   if (is_origin) has_stated_loss_ = (status.flags & kStatedLossFlag) != 0;
   record_progress(status, own, now_ns);
-  if ((status.flags & kHandoverFlag) != 0) {
+  if ((status.flags & (kHandoverFlag | kPublisherExitedFlag)) != 0) {
+    is_handover_implied_ = (status.flags & kHandoverFlag) == 0;
     if (now_ns - std::exchange(handover_request_ns_, now_ns) >= election_timeout_ns_) {
       first_handover_request_ns_ = now_ns;
     }
@@ -102,6 +111,9 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
 bool StreamMonitor::can_serve_handover(const StandbyStatus& own, std::int64_t now_ns) const noexcept {
   const bool is_late = own.excess_delay_ns > context_.config.max_age_ns && !health_.is_feed_late;
   if (now_ns - handover_request_ns_ >= election_timeout_ns_ || own.is_lagging || is_late) return false;
+  // Any other standby gains from the repairs that arrive during the wait for silence.
+  const std::uint64_t max_lag = context_.config.get_reorder_window_size() / 8;
+  if (is_handover_implied_ && (!own.can_continue || stream_.next_sequence > segment_sequence_ + max_lag)) return false;
   const auto& gap = held_gap_position_;  // A standby that is ahead of it cannot enter the epoch during the hold.
   const bool has_no_gap =
       gap && is_earlier(*gap, own.feed_position) && own.coverage.complete_from <= gap->next_sequence;
@@ -129,6 +141,7 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   }
 
   const StatusMessage segment = receiver_.describe_stream(now_ns);
+  segment_sequence_ = segment.next_sequence;
   health_.is_bypassed = (segment.flags & kIsolatedFlag) != 0;
   if (receiver_.is_synchronized()) record_progress(segment, own, now_ns);
   // A new epoch helps the other hosts only if this host's server is up, and if they are not merely waiting: for a
@@ -138,28 +151,35 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
   const bool is_entering =
       !receiver_.is_synchronized() && now_ns - receiver_.get_last_recovery_ns() < election_timeout_ns_;
   if (!has_server() || is_stream_awaited || is_entering) service_.restart(own);
-  measure_deficit(own, elapsed_ns);
   health_.is_ahead = segment.feed_position.session_id == own.feed_position.session_id &&
                      segment.feed_position.session_id == stream_.feed_position.session_id &&
                      is_earlier(segment.feed_position, stream_.feed_position);
+  health_.missing_count =
+      health_.is_ahead ? stream_.next_sequence - std::min(stream_.next_sequence, segment.next_sequence) : 0;
+  measure_deficit(own, elapsed_ns);
 }
 
 // The standby's own delays count twice, so of two equal publishers neither accumulates a deficit.
 void StreamMonitor::measure_deficit(const StandbyStatus& own, std::int64_t elapsed_ns) noexcept {
-  health_.tolerance_ns = std::min(2 * own_delays_.find_repeated_delay_ns(), kMaxToleranceNs);
-  const bool counts_silence = witnesses_.any() && has_server() && compare_completeness(own) != Completeness::kLess;
-  const std::int64_t delay_ns =
-      std::max(service_.get_stall_ns() - (health_.is_feed_late ? 0 : election_timeout_ns_),
-               counts_silence ? std::min(silence_.get_stall_ns(), silence_.get_span_ns(own)) : 0);
+  if (last_check_ns_ - inheritance_ns_ > DelayHistory::kDurationNs) inherited_delay_ns_ = 0;
+  health_.tolerance_ns =
+      std::min(2 * std::max(own_delays_.find_repeated_delay_ns(), inherited_delay_ns_), kMaxToleranceNs);
+  // While its host is behind, it sees the stream advance only in statuses, and would serve readers no sooner.
+  const bool counts_silence =
+      witnesses_.any() && has_server() && !health_.is_ahead && compare_completeness(own) != Completeness::kLess;
+  const std::int64_t silence_ns = counts_silence ? std::min(silence_.get_stall_ns(), silence_.get_span_ns(own)) : 0;
+  const std::int64_t max_age_ns = context_.config.max_age_ns;
+  const std::int64_t delay_ns = std::max(service_.get_stall_ns() - (health_.is_feed_late ? 0 : election_timeout_ns_),
+                                         silence_ns > max_age_ns / kSilenceMarginDivisor ? silence_ns : 0);
   const std::int64_t own_delay_ns = std::max(own_delays_.get_delay_ns(), elapsed_ns);
-  const bool is_worse = own.is_feed_live && delay_ns > kDelayMarginNs + 2 * own_delay_ns;
-  counted_delay_ns_ = std::min(counted_delay_ns_, delay_ns);
-  deficit_ns_ += is_worse                        ? delay_ns - std::exchange(counted_delay_ns_, delay_ns)
-                 : own_delay_ns > kDelayMarginNs ? -2 * std::min(elapsed_ns, kSecondNs)
-                                                 : -elapsed_ns / 8;
-  deficit_ns_ = std::clamp<std::int64_t>(deficit_ns_, 0,
-                                         2 * get_deficit_limit_ns(context_.config, health_) + election_timeout_ns_);
-  health_.deficit_ns = is_worse ? deficit_ns_ : 0;
+  const std::int64_t min_delay_ns = own.is_feed_live ? kDelayMarginNs + 2 * own_delay_ns : INT64_MAX;
+  const std::int64_t credit_ns = own_delay_ns > kDelayMarginNs ? 2 * std::min(elapsed_ns, kSecondNs) : 0;
+  const std::int64_t max_ns = 2 * get_deficit_limit_ns(context_.config, health_) + election_timeout_ns_;
+  health_.deficit_ns =
+      deficit_.add_sample(delay_ns, delay_ns > min_delay_ns, std::max(credit_ns, elapsed_ns / 8), max_ns);
+  const std::int64_t stale_ns = std::max<std::int64_t>(silence_ns - std::max(max_age_ns, health_.tolerance_ns), 0);
+  health_.stale_ns = stale_time_.add_sample(stale_ns, stale_ns != 0 && silence_ns > min_delay_ns,
+                                            std::max(credit_ns, elapsed_ns / 128), max_ns);
 }
 
 // This host may be the only one that has lost the stream, and the servers announce too rarely for a short timeout.
@@ -178,8 +198,10 @@ void StreamMonitor::probe_witnesses(const StandbyStatus& own, std::int64_t now_n
   ProbeMessage probe{.purpose = ProbePurpose::kWitness};
   probe.header.epoch = epoch_;
   const auto host_count = static_cast<std::uint32_t>(context_.config.hosts.size());
-  for (std::uint32_t count = 0; count < std::min(kWitnessCount, host_count); ++count) {
+  for (std::uint32_t step = 0, count = 0; step < host_count && count < kWitnessCount; ++step) {
     witness_index_ = (witness_index_ + 1) % host_count;
+    if (context_.config.hosts[witness_index_].is_removed) continue;
+    ++count;
     if (witness_index_ != context_.host_index) context_.send_message(witness_index_, Port::kWriter, probe);
   }
   if (!is_silent || health_.has_advanced || election_timeout_ns_ == kMinElectionTimeoutNs) return;

@@ -27,12 +27,14 @@ class StreamMonitor {
   void on_probe(const Message& message) noexcept;
   // In either role: the age of its feed at a poll that follows a message or a heartbeat.
   void record_feed_age(std::int64_t age_ns, std::int64_t now_ns) noexcept { own_delays_.add_sample(age_ns, now_ns); }
+  // Of this process alone, so that no restart prolongs an inherited one.
+  [[nodiscard]] std::uint16_t find_repeated_delay_ms() const noexcept {
+    return static_cast<std::uint16_t>(std::min(own_delays_.find_repeated_delay_ns(), kMaxToleranceNs) / kMillisecondNs);
+  }
   // Call it after draining the sockets. It may send probes to other hosts.
   [[nodiscard]] StreamHealth measure_health(const StandbyStatus& own, std::int64_t now_ns) noexcept;
 
   [[nodiscard]] Completeness compare_completeness(const StandbyStatus& own) const noexcept;
-  // The report that compare_completeness uses.
-  [[nodiscard]] const StatusMessage& get_stream_status() const noexcept { return stream_; }
   // Hosts need it to enter this standby's epoch.
   [[nodiscard]] bool has_server() const noexcept {
     return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;
@@ -54,14 +56,18 @@ class StreamMonitor {
   Epoch epoch_;
   StatusMessage stream_;                    // The most advanced report of the newest epoch that has had one.
   std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its coverage.
+  std::uint64_t segment_sequence_ = 0;      // The next one of its own host.
   StreamHealth health_;
   bool has_stated_loss_ = false;
   StallDetector silence_;  // Counts progress reported by any host.
   // Counts only progress that is as good as this standby's would be, and not that of the active publisher's own host.
   StallDetector service_;
   DelayHistory own_delays_;
-  std::int64_t deficit_ns_ = 0;
-  std::int64_t counted_delay_ns_ = 0;  // The part of the stream's present delay that is in deficit_ns_.
+  // The active publisher's at this one's start. Until it has a whole history, it assumes an equal machine.
+  std::int64_t inherited_delay_ns_ = 0;
+  std::int64_t inheritance_ns_ = kNoTimeNs;
+  DelaySum deficit_;
+  DelaySum stale_time_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
   std::int64_t last_check_ns_ = kNoTimeNs;
   // The stream has not carried a message or heartbeat that arrives after this time.
@@ -72,6 +78,7 @@ class StreamMonitor {
 
   std::int64_t first_handover_request_ns_ = kNoTimeNs;
   std::int64_t handover_request_ns_ = kNoTimeNs;
+  bool is_handover_implied_ = false;               // By the exit of the active publisher, which has not asked for one.
   std::optional<FeedPosition> held_gap_position_;  // The active publisher's own, if it asks because of a feed gap.
 
   std::bitset<ClusterConfig::kMaxHostCount> witnesses_;  // The hosts that have answered since the failure began.

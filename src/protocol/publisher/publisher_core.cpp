@@ -31,9 +31,10 @@ constexpr std::int64_t kDeliveryMarginNs = 3 * kMillisecondNs;  // Of max_age, f
 PublisherCore::PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns)
     : context_(context),
       writer_(writer),
+      race_(options.race),
       clocks_{std::move(options.get_time_ns), std::move(options.get_wall_time_ns)},
       decoder_(context.config, context.host_index, context.counters),
-      receiver_(context, writer),
+      receiver_(context, writer, options.race),
       monitor_(context, receiver_),
       standby_(context.config, writer, options.first_sequence, options.is_feed_shared),
       admission_(context.config, clocks_, writer.get_state(), context.counters, *this, options.is_feed_shared),
@@ -64,37 +65,18 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
   is_holding_table_ = true;
 }
 
-void PublisherCore::apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept {
+void PublisherCore::apply_gap(std::uint64_t next_sequence, bool is_local, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  const std::uint64_t stated_sequence = admission_.get_stated_sequence();
-  standby_.set_stated_sequence(stated_sequence);
-  loss_exchange_.announce_loss(now_ns);  // Before the gap, which a standby would otherwise try to supply.
-  // Its prices may be wrong already.
-  const bool is_stated =
-      stated_sequence == next_sequence || writer_.get_state().coverage.complete_from < stated_sequence;
-  if (role_ == Role::kHoldingGap && (is_stated || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
+  standby_.set_stated_sequence(admission_.get_stated_sequence());
+  if (role_ == Role::kHoldingGap && (!is_local || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
   if (role_ == Role::kActive) {
     // A new session's empty table must not outlast this call, since any earlier state could replace it.
-    if (is_stated || is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns))
+    if (!is_local || is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns))
       return write_gap(next_sequence);
     standby_.restart_from_segment();
   }
   standby_.apply_gap(next_sequence);
   if (role_ == Role::kHoldingGap) held_gaps_.push_back({next_sequence, standby_.get_retained_feed().get_indexes().end});
-}
-
-void PublisherCore::follow_stated_loss(bool is_new) noexcept {
-  loss_exchange_.adopt_loss(writer_.get_state());
-  loss_exchange_.adopt_loss(monitor_.get_stream_status());
-  const std::uint64_t stated_sequence = admission_.get_stated_sequence();
-  if (stated_sequence == 0) [[likely]]
-    return;
-  standby_.set_stated_sequence(stated_sequence);
-  const std::uint64_t next_sequence = admission_.get_position().next_sequence;
-  const FeedCoverage& coverage = get_table_coverage();
-  const bool precedes_loss =
-      coverage.complete_from < stated_sequence || (is_new && coverage == FeedCoverage{0, stated_sequence});
-  if (precedes_loss && next_sequence >= stated_sequence) apply_gap(next_sequence, clocks_.get_time_ns());
 }
 
 bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
@@ -112,7 +94,8 @@ bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
 
 bool PublisherCore::needs_snapshot() const noexcept {
   const std::uint64_t session_id = admission_.get_position().session_id;
-  return session_id == 0 || (!is_private_session(session_id) && get_table_coverage().lacks_snapshot != 0);
+  const FeedCoverage coverage = role_ == Role::kActive ? writer_.get_state().coverage : standby_.get_coverage();
+  return session_id == 0 || (!is_private_session(session_id) && coverage.lacks_snapshot != 0);
 }
 
 void PublisherCore::load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept {
@@ -145,7 +128,6 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
-  follow_stated_loss();
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
@@ -164,7 +146,35 @@ inline void PublisherCore::write_heartbeat(std::int64_t origin_time_ns) noexcept
 }
 
 inline void PublisherCore::write_feed_mark() noexcept {
-  if (!is_private_session(admission_.get_position().session_id)) writer_.set_feed_mark(admission_.make_mark());
+  if (is_private_session(admission_.get_position().session_id)) return;
+  FeedMark mark = admission_.make_mark();
+  mark.repeated_delay_ms = monitor_.find_repeated_delay_ms();
+  writer_.set_feed_mark(mark);
+}
+
+void PublisherCore::start_race() noexcept {
+  if (race_ == nullptr || role_ != Role::kActive || race_->is_racing()) return;
+  if (const std::optional<FeedTerms> terms = admission_.make_terms()) race_->try_start_race(terms, std::nullopt);
+}
+
+bool PublisherCore::race_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  if (race_ == nullptr || !race_->is_racing()) return false;
+  // The admission takes more from a heartbeat than its time.
+  if (batch.updates.empty() || !race_feed_batch(*race_, Racer::kOwner, context_.config, batch, now_ns)) {
+    stop_race();
+    return false;
+  }
+  follow_race();
+  admission_.record_arrival(batch, now_ns);
+  return true;
+}
+
+void PublisherCore::follow_race() noexcept {
+  if (role_ != Role::kActive) return;
+  const std::uint64_t previous_sequence = admission_.get_position().next_sequence;
+  admission_.follow_stream(race_->get_update_feed_time_ns(), race_->get_heartbeat_feed_time_ns());
+  context_.counters[Counter::kUpdatesPublished].add(admission_.get_position().next_sequence - previous_sequence);
+  context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
 }
 
 void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
@@ -192,6 +202,7 @@ void PublisherCore::release_held_gap() noexcept {
 void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   const auto visit_message = [&](const Message& message) { on_message(message, now_ns); };
   if (role_ != Role::kFollowing) {
+    stop_race();
     const Epoch known_epoch = highest_epoch_;
     decoder_.visit_messages(batch, source, visit_message);
     if (highest_epoch_ <= known_epoch) return follow_generation(now_ns);
@@ -200,6 +211,7 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
     receiver_.follow(highest_epoch_);
   }
   receiver_.on_datagrams(batch, source, now_ns, visit_message);
+  now_ns = get_time_after_race_ns(now_ns);
   highest_epoch_ = std::max(highest_epoch_, receiver_.get_epoch());
   follow_generation(now_ns);
   // The publisher's clock had passed the newest origin time when that reached this host.
@@ -210,16 +222,14 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
 }
 
 void PublisherCore::reclaim_stream(std::int64_t now_ns) noexcept {
-  if ((!standby_.find_continuation() && !has_next_session()) || !try_take_over(now_ns)) return;
+  if ((!standby_.find_continuation() && !has_next_session()) || !try_take_over(now_ns, TakeoverReason::kReclaim))
+    return;
   isolation_.record_reclaim(writer_.get_state());
   backoff_level_ = previous_backoff_level_;  // That displacement says nothing about its own links.
 }
 
 void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noexcept {
-  if (message.type == MessageType::kProbe) {
-    monitor_.on_probe(message);
-    if (loss_exchange_.adopt_loss(message.read<ProbeMessage>())) follow_stated_loss(true);
-  }
+  if (message.type == MessageType::kProbe) monitor_.on_probe(message);
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
@@ -253,10 +263,13 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(
       is_feed_late() ? std::min(admission_.get_excess_delay_ns(), kMaxReportedDelayNs) : 0);
-  if (role_ == Role::kFollowing) receiver_.poll(now_ns);
+  if (role_ == Role::kFollowing) {
+    receiver_.poll(now_ns);
+  } else {
+    stop_race();
+  }
+  now_ns = get_time_after_race_ns(now_ns);
   follow_generation(now_ns);
-  follow_stated_loss();
-  loss_exchange_.announce_loss(now_ns);
   if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
     --probe_round_count_;
     next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;
@@ -321,6 +334,7 @@ bool PublisherCore::is_feed_late() const noexcept {
 
 void PublisherCore::request_handover(std::int64_t now_ns, bool is_persistent) noexcept {
   if (!is_active()) return;
+  stop_race();
   handover_end_ns_ = is_persistent ? kMaxTimeNs : std::max(handover_end_ns_, now_ns + kHandoverTimeoutNs);
   poll_active(now_ns);
 }
@@ -333,12 +347,14 @@ void PublisherCore::on_hosts_changed(std::int64_t now_ns) noexcept {
 
 void PublisherCore::announce_stop() noexcept {
   if (!is_active()) return;
+  stop_race();
   writer_.set_flags(writer_.get_state().flags | kStoppedFlag);
   writer_.commit();
 }
 
 // A generation is numbered like an epoch, so it exceeds the counter of every earlier epoch that this publisher knows.
 void PublisherCore::start_generation(std::int64_t now_ns) noexcept {
+  stop_race();
   highest_generation_ = std::max(get_next_epoch_counter(), highest_generation_ + 1);
   // A replay that is playing has no wrong state, and could not get its table again.
   if (is_replay_ && is_active()) return follow_generation(now_ns);
@@ -391,7 +407,7 @@ std::int64_t PublisherCore::observe_segment(std::int64_t now_ns) noexcept {
 void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   const bool is_maintenance_due = now_ns >= next_maintenance_ns_;
-  standby_.compare_with_stream(is_maintenance_due ? 1 : kComparisonBatchSize);
+  standby_.advance_comparison(is_maintenance_due ? 1 : kComparisonBatchSize, receiver_.has_live_backlog(now_ns));
   if (is_maintenance_due) {
     next_maintenance_ns_ = now_ns + kMaintenanceIntervalNs;
     measure_feed_lag(now_ns);
@@ -412,10 +428,12 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
   const bool can_continue = status.can_continue && receiver_.is_synchronized();
   const std::int64_t rank_offset = (can_continue || has_next_session() ? 0 : 2 * (config.count_publishers() - 2)) +
                                    (can_continue || monitor_.has_server() ? 0 : 1);
+  // A network may carry little more than a burst, and then a backlog lasts until its end (journal/time-tables.md).
+  const std::uint64_t max_backlog_size = std::min(standby_.get_max_write_count() / 2, config.retained_feed_updates / 4);
   const Candidate candidate{
       .completeness = monitor_.compare_completeness(status),
       .can_continue = can_continue,
-      .is_backlog_full = !health.is_ahead && standby_.get_backlog_size() > standby_.get_max_write_count() / 2,
+      .is_backlog_full = standby_.get_backlog_size() > health.missing_count + max_backlog_size,
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
       .is_late = status.feed_arrival_ns - status.feed_origin_ns > config.max_age_ns,
@@ -499,6 +517,8 @@ StandbyReadiness PublisherCore::measure_readiness(const StandbyStatus& status, c
 }
 
 bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) noexcept {
+  stop_race();
+  now_ns = get_time_after_race_ns(now_ns);
   if (is_feed_behind_segment() || admission_.has_conflict() || is_replay_interrupted()) return false;
   if (needs_later_origin(admission_.get_position().session_id, writer_.get_state().get_feed_position()) &&
       admission_.get_times().origin_ns <= observe_segment(now_ns)) {
@@ -510,7 +530,7 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
-  start_epoch(now_ns);
+  start_epoch(now_ns, reason);
   return true;
 }
 
@@ -536,7 +556,7 @@ void PublisherCore::continue_segment(std::int64_t first_origin_time_ns, std::int
   writer_.continue_in_epoch(highest_epoch_, start, kOwnClockBound, first_origin_time_ns);
 }
 
-void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
+void PublisherCore::start_epoch(std::int64_t now_ns, TakeoverReason reason) noexcept {
   const RetainedFeed& feed = standby_.get_retained_feed();
   const std::int64_t origin_time_ns = admission_.get_times().origin_ns;
   if (const auto index = is_active() ? std::nullopt : standby_.find_continuation()) {
@@ -560,6 +580,7 @@ void PublisherCore::start_epoch(std::int64_t now_ns) noexcept {
   if (!is_sole_) isolation_.record_own_epoch(writer_.get_state(), now_ns);
   set_role(Role::kActive);
   set_readiness(StandbyReadiness::kReady);
+  context_.counters[Counter::kTakeoverReason].set(static_cast<std::uint64_t>(reason));
   context_.counters[Counter::kTakeovers].add();
 }
 

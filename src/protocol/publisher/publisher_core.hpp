@@ -4,9 +4,9 @@
 #include "protocol/failover/isolation_monitor.hpp"
 #include "protocol/failover/standby_state.hpp"
 #include "protocol/failover/stream_monitor.hpp"
+#include "protocol/racing/feed_race.hpp"
 #include "protocol/receiver/receiver.hpp"
 #include "protocol/sequencer/feed_admission.hpp"
-#include "protocol/sequencer/stated_loss_exchange.hpp"
 
 namespace furlong {
 
@@ -24,11 +24,24 @@ class PublisherCore final : private FeedSink {
     std::uint64_t first_sequence = 1;  // Of each feed session.
     bool is_feed_shared = false;       // Every publisher gets the same updates, as from a UDP feed.
     bool is_replay = false;            // The feed is a file or the generator.
+    RacingWriter* race = nullptr;      // It is the owner in either role.
   };
 
   PublisherCore(const HostContext& context, SegmentWriter& writer, Options options, std::int64_t now_ns);
 
+  // Call stop_race before anything that admits, if start_race was called.
   [[nodiscard]] FeedAdmission& get_admission() noexcept { return admission_; }
+  // While it is active, lets a helper publish with race_feed_batch, if the admission has terms for that.
+  void start_race() noexcept;
+  // The admission and the segment's state then have everything that a helper has appended.
+  void stop_race() noexcept {
+    if (race_ != nullptr && race_->is_racing()) [[unlikely]] {
+      race_->stop_race();
+      follow_race();
+    }
+  }
+  // For an active publisher. False, with the race stopped, if the admission must get the batch.
+  [[nodiscard]] bool race_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
   bool on_live_socket_drained(std::int64_t now_ns) noexcept {
     return role_ == Role::kFollowing && (receiver_.on_live_socket_drained(now_ns) || standby_.advance_table());
@@ -37,6 +50,8 @@ class PublisherCore final : private FeedSink {
     return role_ == Role::kFollowing && receiver_.write_held_updates(now_ns);
   }
   void poll(std::int64_t now_ns) noexcept;
+  // Unless `observer` is null, a takeover calls it after each slice of its backlog. It must not call this object.
+  void set_backlog_observer(const std::function<void()>* observer) noexcept { standby_.set_write_observer(observer); }
   // The request expires after a second, unless is_persistent.
   void request_handover(std::int64_t now_ns, bool is_persistent = false) noexcept;
   // Tells the hosts that the stream ends cleanly. It must be the last call.
@@ -82,19 +97,18 @@ class PublisherCore final : private FeedSink {
   };
 
   void start_session(std::int64_t now_ns) noexcept override;
-  void apply_gap(std::uint64_t next_sequence, std::int64_t now_ns) noexcept override;
+  void apply_gap(std::uint64_t next_sequence, bool is_local, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
   void load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;
   void write_feed_mark() noexcept;
-  void write_gap(std::uint64_t next_sequence) noexcept;
-  [[nodiscard]] const FeedCoverage& get_table_coverage() const noexcept {
-    return role_ == Role::kActive ? writer_.get_state().coverage : standby_.get_table_coverage();
+  void follow_race() noexcept;
+  // A helper's records can be later than a time that was read before they were adopted.
+  [[nodiscard]] std::int64_t get_time_after_race_ns(std::int64_t now_ns) const noexcept {
+    return race_ != nullptr ? clocks_.get_time_ns() : now_ns;
   }
-  // Once its feed has reached the stated sequence, its table gets a feed gap unless it has one there or later. If
-  // is_new, a snapshot at that sequence can precede the loss too.
-  void follow_stated_loss(bool is_new = false) noexcept;
+  void write_gap(std::uint64_t next_sequence) noexcept;
   // False if no standby can avoid the gap.
   [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
@@ -135,22 +149,22 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] std::uint64_t get_next_epoch_counter() const noexcept;
   void allocate_epoch() noexcept;  // Into highest_epoch_.
   void continue_segment(std::int64_t first_origin_time_ns, std::int64_t clock_shift_ns) noexcept;
-  void start_epoch(std::int64_t now_ns) noexcept;
+  void start_epoch(std::int64_t now_ns, TakeoverReason reason = TakeoverReason::kNewState) noexcept;
   void step_down(std::int64_t now_ns) noexcept;
   void set_role(Role role) noexcept;
   void set_readiness(StandbyReadiness readiness) noexcept;
 
   HostContext context_;
   SegmentWriter& writer_;
+  RacingWriter* race_;
   PublisherClocks clocks_;
   MessageDecoder decoder_;
   Receiver receiver_;
   StreamMonitor monitor_;
   StandbyState standby_;
   FeedAdmission admission_;
-  StatedLossExchange loss_exchange_{context_, admission_};
   bool is_sole_ = context_.config.count_publishers() == 1;
-  std::int64_t heartbeat_interval_ns_ = std::min(context_.config.max_age_ns / 8, kMillisecondNs);
+  std::int64_t heartbeat_interval_ns_ = get_heartbeat_interval_ns(context_.config);
 
   Role role_ = Role::kFollowing;
   StandbyReadiness readiness_ = StandbyReadiness::kNoStream;

@@ -25,6 +25,7 @@ bool PublisherLoop::run_pass() noexcept {
   if (core_.is_active()) {
     has_work_ = context_.drain_channel(Channel::kControl, core_);
     core_.poll(context_.clock.read_time_ns());
+    core_.start_race();
     context_.record_duty_cycle(start_ns);
   } else {
     has_work_ = standby_loop_.poll();

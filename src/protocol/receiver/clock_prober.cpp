@@ -22,6 +22,19 @@ constexpr std::int64_t kMaxAgesPerPair = 100;  // The default drift between two 
 constexpr std::int64_t kEscalationIntervalNs = 5 * kMillisecondNs;
 constexpr std::uint64_t kProbesPerComparison = 8;
 
+// The least time, on this host's clock, that a probe takes to the host. A round trip that contradicts the link's
+// declared delay proves it wrong.
+std::int64_t get_min_delay_ns(const HostContext& context, std::uint32_t host_index,
+                              std::int64_t round_trip_ns) noexcept {
+  const ClusterConfig& config = context.config;
+  if (!config.is_link() || config.hosts[host_index].site == context.get_host().site) return 0;
+  const std::int64_t delay_ns =
+      config.link.min_delay_ns - get_max_drift_ns(config.link.min_delay_ns, config.clock_drift_ppm);
+  if (round_trip_ns >= 2 * delay_ns) return delay_ns;
+  context.counters[Counter::kClockBoundResets].add();
+  return 0;
+}
+
 }  // namespace
 
 void ClockProber::reset() noexcept {
@@ -113,12 +126,14 @@ bool ClockProber::on_reply(const Message& message, const Epoch& epoch, std::int6
   if (status.header.epoch != epoch || status.publisher_time_ns == kNoTimeNs) return false;
   last_sample_ns_ = status.probe_time_ns;
   is_sample_pending_ = false;
-  const std::int64_t offset_ns = status.probe_time_ns - status.publisher_time_ns;
+  const std::int64_t arrival_ns =
+      status.probe_time_ns + get_min_delay_ns(context_, host_index, now_ns - status.probe_time_ns);
+  const std::int64_t offset_ns = arrival_ns - status.publisher_time_ns;
   if (!source_index_ || offset_ns > source_offset_ns_) {
     source_index_ = host_index;
     source_offset_ns_ = offset_ns;
   }
-  estimator_.add_sample(status.probe_time_ns, status.publisher_time_ns, status.bound_age_ns);
+  estimator_.add_sample(arrival_ns, status.publisher_time_ns, status.bound_age_ns);
   return true;
 }
 

@@ -31,6 +31,7 @@ class LiveMonitor {
     return is_ahead && is_bypassed_;
   }
 
+  [[nodiscard]] std::int64_t get_arrival_ns() const noexcept { return arrival_ns_; }
   // drained_ns is when the live sockets were last found empty.
   [[nodiscard]] bool is_silent(std::int64_t drained_ns, std::int64_t duration_ns = kSilenceNs) const noexcept {
     return drained_ns - arrival_ns_ > duration_ns;

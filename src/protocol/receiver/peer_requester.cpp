@@ -9,6 +9,10 @@ constexpr std::uint64_t kBlockSize = kMaxBytesPerSend;
 // At 250 MB/s, live data waits for at most 8 ms behind it.
 constexpr std::uint64_t kMaxWindowSize = 32 * kBlockSize;
 constexpr std::size_t kMaxOutstandingCount = 64;
+// The link's window holds 230 MB/s for a round trip of 70 ms.
+constexpr std::size_t kLinkWindowFactor = 8;
+// From one datagram, the window would take ten round trips to hold a snapshot.
+constexpr std::uint64_t kMinLinkWindowSize = 8 * kBlockSize;
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 // Holes that appear within half a round trip of a request, but at most this time, share the next one.
 constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
@@ -29,10 +33,12 @@ PeerRequester::PeerRequester(const HostContext& context, ServerDirectory& server
       servers_(servers),
       queue_delay_(queue_delay),
       sources_(context),
-      window_(context.config.get_max_datagram_size() - kFixedSize<ChunkHeader>),
-      requested_(kMaxOutstandingCount),
-      upstream_(4 * kMaxOutstandingCount) {
-  requests_.reserve(kMaxOutstandingCount);
+      window_(context.config.is_link() ? kMinLinkWindowSize
+                                       : context.config.get_max_datagram_size() - kFixedSize<ChunkHeader>),
+      window_factor_(context.config.is_link() ? kLinkWindowFactor : 1),
+      requested_(window_factor_ * kMaxOutstandingCount),
+      upstream_(4 * window_factor_ * kMaxOutstandingCount) {
+  requests_.reserve(window_factor_ * kMaxOutstandingCount);
 }
 
 void PeerRequester::reset() noexcept {
@@ -91,8 +97,9 @@ void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool 
       request.state = supplied.end == request.range.end ? State::kEnded : State::kAnswered;
       follows_supplied = true;
     }
-    // The answers to later requests wait behind this one on the link, and others at the server.
-    if ((follows_supplied || request.host_index == host_index) && request.state != State::kPending)
+    // The answers to later requests wait behind this one on the link, and those for higher items at the server.
+    const bool waits_at_server = request.host_index == host_index && request.range.end > items.begin;
+    if ((follows_supplied || waits_at_server) && request.state != State::kPending)
       request.deadline_ns = std::max(request.deadline_ns, now_ns + get_timeout_ns(request.size, now_ns));
   }
 }
@@ -177,14 +184,14 @@ void PeerRequester::adjust_window(const Transfer& transfer, bool has_lost_data, 
   if (is_repair_)
     window_.fit_backlog(transfer.get_missing_size(transfer.expected),
                         transfer.may_displace_live_data ? round_trip_ns : 0);
-  if (window_.get_size() > kMaxWindowSize) window_.remove_limit();
+  if (window_.get_size() > window_factor_ * kMaxWindowSize) window_.remove_limit();
 }
 
 void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
-  const std::uint64_t window_size = std::min(window_.get_size(), kMaxWindowSize);
+  const std::uint64_t window_size = std::min(window_.get_size(), window_factor_ * kMaxWindowSize);
   const std::uint64_t block_size = std::min(kBlockSize, std::max(window_size / 2, window_.get_min_size()));
   // Later requests name the first chunk's position, below which no chunk is of use.
-  const std::size_t max_count = transfer.is_awaiting_first_chunk() ? 1 : kMaxOutstandingCount;
+  const std::size_t max_count = transfer.is_awaiting_first_chunk() ? 1 : window_factor_ * kMaxOutstandingCount;
   Range rest = transfer.expected;
   for (std::uint32_t count = 0;
        count < kMaxRequestsPerPoll && requests_.size() < max_count && outstanding_size_ + block_size <= window_size;) {

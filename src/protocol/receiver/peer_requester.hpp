@@ -17,7 +17,7 @@ namespace furlong {
 // requested anew, so a stalled server costs one timeout.
 //
 // Invariant: the ranges of the outstanding requests are disjoint, and their missing bytes exceed neither the congestion
-// window nor kMaxWindowSize by more than a block, except until a smaller window takes effect.
+// window nor its maximum by more than a block, except until a smaller window takes effect.
 class PeerRequester final : public Requester {
  public:
   PeerRequester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
@@ -83,6 +83,7 @@ class PeerRequester final : public Requester {
   const QueueDelayEstimator& queue_delay_;
   SourceSelector sources_;
   CongestionWindow window_;
+  std::size_t window_factor_;      // Of its limits.
   std::vector<Request> requests_;  // In the order of sending. It never exceeds its initial capacity.
   RangeSet requested_;             // Their ranges.
   RangeSet upstream_;              // Ranges whose next request goes upstream, unless a peer is known to have them.

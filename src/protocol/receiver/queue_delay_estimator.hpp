@@ -18,8 +18,8 @@ class QueueDelayEstimator {
   // For another publisher's clock.
   void reset() noexcept { *this = QueueDelayEstimator(drift_ppm_); }
 
-  // drained_ns is when the live socket was last found empty.
-  void on_live_data(std::int64_t origin_time_ns, SenderDelay sender_delay, std::int64_t drained_ns,
+  // The data has been on this host since held_since_ns at the earliest: in the live socket, or behind a missing batch.
+  void on_live_data(std::int64_t origin_time_ns, SenderDelay sender_delay, std::int64_t held_since_ns,
                     std::int64_t now_ns) noexcept {
     if (origin_time_ns <= origin_time_ns_) return;  // A repeated heartbeat, or reordered data.
     const std::int64_t transit_ns = now_ns - origin_time_ns - sender_delay.get_min_ns();
@@ -30,7 +30,7 @@ class QueueDelayEstimator {
     origin_time_ns_ = origin_time_ns;
     sender_delay_ns_ = sender_delay.get_max_ns();
     arrival_ns_ = now_ns;
-    max_socket_delay_ns_ = now_ns - drained_ns;
+    max_local_delay_ns_ = now_ns - held_since_ns;
   }
 
   // A queue that delivers nothing is draining, so the delay decreases with the time since the last arrival.
@@ -40,9 +40,9 @@ class QueueDelayEstimator {
   [[nodiscard]] std::int64_t get_last_delay_ns() const noexcept { return get_delay_ns(arrival_ns_); }
   // The same with the wait for the sender.
   [[nodiscard]] std::int64_t get_total_delay_ns(std::int64_t now_ns) const noexcept { return get_excess_ns(0, now_ns); }
-  // get_delay_ns without the time in this host's live socket, which repairs bypass.
+  // get_delay_ns without the time on this host, which repairs bypass.
   [[nodiscard]] std::int64_t get_upstream_delay_ns(std::int64_t now_ns) const noexcept {
-    return std::max<std::int64_t>(0, get_delay_ns(now_ns) - max_socket_delay_ns_);
+    return std::max<std::int64_t>(0, get_delay_ns(now_ns) - max_local_delay_ns_);
   }
   // Whether the live data of origin_time_ns arrived at most two upstream delays ago, so that the queue took most of the
   // time for an answer to it.
@@ -68,7 +68,7 @@ class QueueDelayEstimator {
   std::int64_t origin_time_ns_ = kNoTimeNs;  // The newest.
   std::int64_t arrival_ns_ = kNoTimeNs;
   std::int64_t sender_delay_ns_ = 0;
-  std::int64_t max_socket_delay_ns_ = 0;
+  std::int64_t max_local_delay_ns_ = 0;
   std::int64_t min_transit_ns_ = 0;  // It includes the offset between the two clocks.
   std::int64_t min_transit_time_ns_ = 0;
 };

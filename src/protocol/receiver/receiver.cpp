@@ -1,4 +1,5 @@
 #include "protocol/receiver/receiver.hpp"
+#include "protocol/stage_samples.hpp"
 
 #include "protocol/receiver/multicast_requester.hpp"
 #include "protocol/receiver/peer_requester.hpp"
@@ -9,8 +10,6 @@ namespace {
 
 using Method = EpochTransition::Method;
 
-// How long a clock bound in the ring holds. At the default drift rate it costs 4 us of max_age.
-constexpr std::int64_t kClockBoundHorizonNs = 20 * kMillisecondNs;
 // A full window takes 7 ms to write, in which the live socket could overflow and cause the next hole. This is more than
 // a batch holds, so the window shrinks even behind a backlog.
 constexpr std::uint64_t kMaxReleaseCount = 2048;
@@ -30,9 +29,11 @@ std::unique_ptr<Requester> make_requester(const HostContext& context, ServerDire
 
 }  // namespace
 
-Receiver::Receiver(const HostContext& context, SegmentWriter& writer)
+Receiver::Receiver(const HostContext& context, SegmentWriter& writer, RacingWriter* race)
     : context_(context),
       writer_(writer),
+      exclusive_writer_(writer),
+      race_(race),
       decoder_(context.config, context.host_index, context.counters),
       servers_(context),
       prober_(context, servers_),
@@ -65,6 +66,7 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   highest_live_sequence_ = 0;
   publisher_address_ = 0;
   status_head_.reset();
+  live_end_before_silence_.reset();
   heartbeat_sequence_ = unrepairable_end_ = 0;
   heartbeat_origin_ns_ = kNoTimeNs;
   feed_mark_ = {};
@@ -75,9 +77,10 @@ void Receiver::follow(const Epoch& epoch) noexcept {
   repair_requester_->start_epoch();
   snapshot_requester_->start_epoch();
   catch_up_.cancel();
+  link_backlog_.clear();
   queue_delay_.reset();
   live_monitor_.reset_origin_time();
-  writer_.commit();
+  acquire_writer().commit();
   transition_.begin(epoch);
   context_.counters[Counter::kEpochChanges].add();
 }
@@ -100,8 +103,8 @@ void Receiver::continue_epoch(std::int64_t now_ns) noexcept {
     }
     // A feed gap can precede the publisher's first origin time.
     if (origin_time_ns == kNoTimeNs && window_.find_hole(state.next_sequence) == state.next_sequence) return;
-    writer_.continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
-                              origin_time_ns);
+    acquire_writer().continue_in_epoch(epoch_, start, prober_.get_estimator().get_bound(now_ns + kClockBoundHorizonNs),
+                                       origin_time_ns);
   }
   finish_transition();
 }
@@ -124,6 +127,7 @@ StatusMessage Receiver::describe_stream(std::int64_t now_ns) const noexcept {
 }
 
 void Receiver::start_snapshot() noexcept {
+  SegmentWriter& writer = acquire_writer();
   finish_install();
   is_synchronized_ = false;
   assembler_.reset();
@@ -131,8 +135,8 @@ void Receiver::start_snapshot() noexcept {
   snapshot_requester_->reset();
   transition_.require_snapshot();
   if (!writer_.has_table()) return;
-  writer_.set_flags(kInLossFlag);
-  writer_.flush_table();
+  writer.set_flags(kInLossFlag);
+  writer.flush_table();
 }
 
 bool Receiver::skip_duplicate(std::span<const std::byte> datagram) noexcept {
@@ -198,17 +202,24 @@ void Receiver::on_repair(const DataMessage& data, std::uint32_t host_index, std:
   catch_up_.on_progress(data.get_range().get_size() * kTypicalPackedUpdateSize, now_ns);
 }
 
+bool Receiver::has_live_backlog(std::int64_t now_ns) const noexcept {
+  return now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns;
+}
+
 void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
   const DataHeader& header = data.get_header();
   live_monitor_.on_live(header, now_ns);
   status_head_.reset();
-  if (now_ns - live_drained_ns_ > kMinBacklogAgeNs + context_.config.idle_sleep_ns) backlog_ns_ = now_ns;
+  // What a status announced from here on is the sender's backlog, and a repair would send it over the link twice.
+  if (const auto end = std::exchange(live_end_before_silence_, std::nullopt)) [[unlikely]]
+    highest_live_sequence_ = std::clamp(header.first_sequence, *end, highest_live_sequence_);
+  if (has_live_backlog(now_ns)) backlog_ns_ = now_ns;
   if (header.first_sequence > highest_live_sequence_ && live_drained_ns_ - backlog_ns_ > kOverflowDelayNs) {
     repair_requester_->on_live_loss();
     snapshot_requester_->on_live_loss();
   }
-  queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags), live_drained_ns_,
-                            now_ns);
+  queue_delay_.on_live_data(header.base.origin_time_ns, SenderDelay::from_flags(header.feed_flags),
+                            std::min(live_drained_ns_, shards_ ? shards_->get_held_since_ns() : kMaxTimeNs), now_ns);
   if (header.publisher_address != publisher_address_ && header.publisher_address != 0) [[unlikely]] {
     publisher_address_ = header.publisher_address;
     const auto& hosts = context_.config.hosts;
@@ -224,6 +235,7 @@ void Receiver::on_live(const DataMessage& data, std::int64_t now_ns) noexcept {
       is_clock_bound_changed_ = true;
     } else if (header.base.origin_time_ns != kNoTimeNs) {
       context_.counters[Counter::kApparentAgeNs].set(age_ns);
+      sample_receipt(context_, header, bound.offset_ns, now_ns);
     }
   }
   if (data.get_range().is_empty()) {
@@ -255,8 +267,25 @@ void Receiver::observe_heartbeat(std::uint64_t next_sequence, std::int64_t origi
   heartbeat_origin_ns_ = origin_time_ns;
 }
 
+bool Receiver::race_updates(const DataMessage& data, std::int64_t now_ns) noexcept {
+  const Range range = data.get_range();
+  const std::uint64_t first_sequence = std::max(range.begin, writer_.get_state().next_sequence);
+  if (first_sequence >= range.end) return false;
+  const std::span<const TimedUpdate> updates = data.get_updates(first_sequence);
+  renew_clock_bound(updates.data(), now_ns);
+  const auto locate = [&](const RaceTerms&) { return std::optional(RaceInput{first_sequence}); };
+  if (is_racing() && race_->append_updates(Racer::kOwner, locate, updates.size(),
+                                           [&](std::uint64_t index) -> const TimedUpdate& { return updates[index]; })) {
+    context_.counters[Counter::kDuplicateUpdates].add(first_sequence - range.begin);
+    return true;
+  }
+  race_->stop_race();
+  return false;
+}
+
 // Returns whether the message had any update that the host lacked.
 bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexcept {
+  if (is_racing() && race_updates(data, now_ns)) return true;
   Range range = data.get_range();
   const std::uint64_t next_sequence = writer_.get_state().next_sequence;
   if (!is_synchronized_ || range.begin != next_sequence) [[unlikely]] {
@@ -269,7 +298,7 @@ bool Receiver::store_updates(const DataMessage& data, std::int64_t now_ns) noexc
   const std::span<const TimedUpdate> updates = data.get_updates(range.begin);
   renew_clock_bound(updates.empty() ? nullptr : updates.data(), now_ns);
   // An update is no older than its predecessor, whose other copy may have come with a later origin time.
-  writer_.append_updates(
+  acquire_writer().append_updates(
       updates.size(), [updates, min_origin_ns = writer_.get_state().origin_time_ns](std::uint64_t index) {
         return TimedUpdateView{updates[index].update, std::max(updates[index].origin_time_ns, min_origin_ns)};
       });
@@ -304,13 +333,14 @@ void Receiver::install_snapshot() noexcept {
   const std::span instruments = assembler_.get_instruments();
   if (const std::uint64_t end = installed_count_ + 1 + context_.config.reorder_window_updates / kInstallPartsPerWindow;
       end < instruments.size()) {
-    writer_.prepare_install(instruments.first(end), std::exchange(installed_count_, end), assembler_.get_user_values());
+    acquire_writer().prepare_install(instruments.first(end), std::exchange(installed_count_, end),
+                                     assembler_.get_user_values());
     is_install_step_due_ = false;
     return;
   }
   const StreamPosition position = assembler_.get_position().value_or(StreamPosition{});
-  writer_.install(position, assembler_.make_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
-                  assembler_.get_user_values(), std::exchange(installed_count_, 0));
+  acquire_writer().install(position, assembler_.make_entries(), {}, kInLossFlag, transition_.get_epoch_start(),
+                           assembler_.get_user_values(), std::exchange(installed_count_, 0));
   assembler_.reset();
   snapshot_requester_->finish_transfer();
   finish_transition();
@@ -403,6 +433,7 @@ bool Receiver::on_live_socket_drained(std::int64_t now_ns) noexcept {
     });
   }
   if (const auto head = std::exchange(status_head_, std::nullopt)) [[unlikely]] {
+    if (shards_ && !live_end_before_silence_) live_end_before_silence_ = highest_live_sequence_;
     observe_heartbeat(head->first, head->second);
     finish_batch(now_ns);
   }
@@ -427,24 +458,42 @@ void Receiver::renew_clock_bound(const TimedUpdate* next_update, std::int64_t no
   const std::int64_t horizon_ns = is_old ? 2 * std::min(age_ns, 600 * kSecondNs) : kClockBoundHorizonNs;
   const bool is_expired = state.clock_bound.is_known() && now_ns > state.clock_bound.valid_until_ns;
   if (std::exchange(is_clock_bound_changed_, false) || is_expired || is_old != is_extended)
-    writer_.set_clock_bound(prober_.get_estimator().get_bound(now_ns + horizon_ns));
+    acquire_writer().set_clock_bound(prober_.get_estimator().get_bound(now_ns + horizon_ns));
 }
 
 std::uint64_t Receiver::get_flags(std::int64_t now_ns) const noexcept {
   return (is_recovering() ? kInLossFlag : 0) |
          (conflicts_.has_conflict(live_monitor_.is_silent(live_drained_ns_), now_ns) ? kFeedConflictFlag : 0) |
-         live_monitor_.get_flags(live_drained_ns_, [&] { return servers_.are_all_silent(now_ns); });
+         live_monitor_.get_flags(live_drained_ns_, [&] {
+           // A gateway repeats its last heartbeat when the publisher is silent, so only the path from it can be.
+           return context_.config.is_relayed || servers_.are_all_silent(now_ns);
+         });
+}
+
+void Receiver::write_heartbeat() noexcept {
+  const StreamState& state = writer_.get_state();
+  const auto is_due = [&] {
+    return heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns;
+  };
+  const auto locate = [&](const RaceTerms&) {
+    return std::optional(RaceInput{state.next_sequence, heartbeat_origin_ns_});
+  };
+  if (!is_due() || (is_racing() && race_->append_heartbeat(Racer::kOwner, locate, 1))) return;
+  if (SegmentWriter& writer = acquire_writer(); is_due()) writer.append_heartbeat(heartbeat_origin_ns_);
 }
 
 void Receiver::write_in_order(std::int64_t now_ns) noexcept {
   const StreamState& state = writer_.get_state();
+  if (race_ != nullptr) race_->adopt_records();
   renew_clock_bound(has_writable_updates() ? &window_.get_update(state.next_sequence) : nullptr, now_ns);
-  window_.release(writer_, kMaxReleaseCount);
-  if (heartbeat_sequence_ <= state.next_sequence && heartbeat_origin_ns_ > state.origin_time_ns) {
-    writer_.append_heartbeat(heartbeat_origin_ns_);
+  if (!window_.get_held().is_empty()) window_.release(acquire_writer(), kMaxReleaseCount);
+  write_heartbeat();
+  if (get_flags(now_ns) != state.flags) acquire_writer().set_flags(get_flags(now_ns));
+  if (!is_racing()) {
+    acquire_writer().commit();
+    if (race_ != nullptr && !is_recovering() && window_.get_held().is_empty())
+      race_->try_start_race(std::nullopt, prober_.get_estimator());
   }
-  writer_.set_flags(get_flags(now_ns));
-  writer_.commit();
   context_.counters[Counter::kSequence].set(state.next_sequence - 1);
 }
 
@@ -478,7 +527,8 @@ void Receiver::request_chunks(std::int64_t now_ns) noexcept {
        .base = assembler_.get_base()},
       assembler_.get_received(),
       has_chunk ? assembler_.get_expected() : Range{0, context_.config.max_instruments},
-      kTypicalEncodedStateSize + context_.config.user_kind_count * sizeof(UserValue)};
+      kTypicalEncodedStateSize + context_.config.user_kind_count * sizeof(UserValue) +
+          detail::get_book_row_size(context_.config.book_depth)};
   snapshot_requester_->poll(transfer, now_ns);
 }
 
@@ -506,6 +556,25 @@ void Receiver::poll_snapshot(std::int64_t now_ns) noexcept {
   poll_repairs(now_ns);
 }
 
+std::uint64_t Receiver::get_missing_size() const noexcept {
+  std::uint64_t missing_size = 0;
+  window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)}, [&](const Range& hole) {
+    missing_size += hole.get_size() * kTypicalPackedUpdateSize;
+  });
+  return missing_size;
+}
+
+// A snapshot in transfer needs repairs too, and then starts again.
+void Receiver::check_link_backlog(std::int64_t now_ns) noexcept {
+  link_backlog_.record_head(highest_live_sequence_, live_monitor_.get_arrival_ns());
+  if ((is_repairable() || (assembler_.get_position() && installed_count_ == 0)) &&
+      link_backlog_.is_overdue(find_hole(), servers_.get_min_round_trip_ns(), now_ns) &&
+      get_missing_size() > writer_.get_state().instrument_count * kTypicalEncodedStateSize) {
+    unrepairable_end_ = highest_live_sequence_;
+    start_snapshot();
+  }
+}
+
 // If the link or this host is too slow for the backlog, a snapshot ends the outage sooner.
 void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
   const bool is_beyond_window =
@@ -515,10 +584,7 @@ void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
   if (!shards_ && highest_live_sequence_ > std::max(get_window_end(), get_first_unwritten_sequence() +
                                                                           context_.config.retained_feed_updates))
     return start_snapshot();
-  std::uint64_t missing_size = 0;
-  window_.get_held().visit_holes({find_hole(), std::max(find_hole(), highest_live_sequence_)}, [&](const Range& hole) {
-    missing_size += hole.get_size() * kTypicalPackedUpdateSize;
-  });
+  std::uint64_t missing_size = get_missing_size();
   if (missing_size <= writer_.get_state().instrument_count * kTypicalEncodedStateSize) {
     if (!is_beyond_window) return catch_up_.cancel();
     missing_size = 0;
@@ -529,12 +595,16 @@ void Receiver::check_catch_up(std::int64_t now_ns) noexcept {
 }
 
 void Receiver::poll(std::int64_t now_ns) noexcept {
+  servers_.update_hosts(context_);  // The requesters use the indexes of the current host list.
+  if (race_ != nullptr) race_->adopt_records();
   if (context_.counters[Counter::kFeedConflict].get() != 0) conflicts_.on_standby_conflict(now_ns);  // Its own process.
   if (is_synchronized_ && writer_.get_state().flags != get_flags(now_ns)) write_in_order(now_ns);
   if (!is_synchronized_ && writer_.has_table()) {
-    writer_.set_flags((writer_.get_state().flags & ~kFeedConflictFlag) | (get_flags(now_ns) & kFeedConflictFlag));
-    writer_.commit();
+    acquire_writer().set_flags((writer_.get_state().flags & ~kFeedConflictFlag) |
+                               (get_flags(now_ns) & kFeedConflictFlag));
+    acquire_writer().commit();
   }
+  if (context_.config.is_link()) check_link_backlog(now_ns);
   check_catch_up(now_ns);
   window_.free_unused_memory();
   if (is_repairable()) {

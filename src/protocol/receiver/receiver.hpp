@@ -5,6 +5,7 @@
 
 #include "metrics/path_status.hpp"
 #include "protocol/message_decoder.hpp"
+#include "protocol/racing/racing_writer.hpp"
 #include "protocol/receiver/catch_up_schedule.hpp"
 #include "protocol/receiver/clock_prober.hpp"
 #include "protocol/receiver/conflict_monitor.hpp"
@@ -16,6 +17,7 @@
 #include "protocol/receiver/requester.hpp"
 #include "protocol/receiver/snapshot_assembler.hpp"
 #include "protocol/relay/shard_receiver.hpp"
+#include "protocol/sites/backlog_age.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
@@ -29,8 +31,9 @@ namespace furlong {
 // Invariant: the segment's epoch is at most the followed one, and equals it while is_synchronized().
 class Receiver {
  public:
-  // Never goes below the (epoch, sequence) that `writer` found in the segment.
-  Receiver(const HostContext& context, SegmentWriter& writer);
+  // Never goes below the (epoch, sequence) that `writer` found in the segment. It is the owner of `race`, unless that
+  // is null, and lets a MirrorRacer append while it is synchronized and has no hole.
+  Receiver(const HostContext& context, SegmentWriter& writer, RacingWriter* race = nullptr);
   Receiver(const Receiver&) = delete;
   Receiver& operator=(const Receiver&) = delete;
   ~Receiver() = default;
@@ -40,7 +43,7 @@ class Receiver {
   template <typename OnMessage>
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns,
                     OnMessage&& on_message) noexcept {
-    if (shards_ && shards_->is_forwarder(source)) return on_fragments(batch, source, now_ns);
+    if (shards_ && shards_->has_fragments(batch, source)) return on_fragments(batch, source, now_ns);
     servers_.update_hosts(context_);
     decoder_.visit_messages(
         batch, source,
@@ -72,6 +75,8 @@ class Receiver {
   [[nodiscard]] bool is_recovering() const noexcept {
     return is_synchronized_ ? writer_.get_state().next_sequence < highest_live_sequence_ : epoch_ != Epoch{};
   }
+  // Whether its live socket has not been empty for a while.
+  [[nodiscard]] bool has_live_backlog(std::int64_t now_ns) const noexcept;
   // Whether live data should stay in its socket, if that has room, while write_held_updates is called instead. It would
   // otherwise be held as well, and copied twice.
   [[nodiscard]] bool should_defer_live_data() const noexcept { return has_writable_updates(); }
@@ -79,6 +84,11 @@ class Receiver {
   [[nodiscard]] std::optional<std::uint32_t> get_root() const noexcept { return servers_.get_root(); }
   // When a repair or a snapshot chunk last added something.
   [[nodiscard]] std::int64_t get_last_recovery_ns() const noexcept { return last_recovery_ns_; }
+  [[nodiscard]] std::int64_t get_live_arrival_ns() const noexcept { return live_monitor_.get_arrival_ns(); }
+  // Follows the highest batch that the link's source at `address` has sent.
+  [[nodiscard]] std::uint64_t get_batch_end_number(std::uint32_t address) const noexcept {
+    return shards_ ? shards_->get_end_number(address) : 0;
+  }
   // This host's segment, as a witness reports it.
   [[nodiscard]] StatusMessage describe_stream(std::int64_t now_ns) const noexcept;
 
@@ -101,6 +111,15 @@ class Receiver {
   [[nodiscard]] bool has_writable_updates() const noexcept {
     return is_synchronized_ && find_hole() != writer_.get_state().next_sequence;
   }
+  [[nodiscard]] bool is_racing() const noexcept { return race_ != nullptr && race_->is_racing(); }
+  // For each append outside the race. It can advance the state by the helper's records.
+  [[nodiscard]] SegmentWriter& acquire_writer() noexcept {
+    if (is_racing()) race_->stop_race();
+    return exclusive_writer_;
+  }
+  // Whether the ring now has all of `data`, which is of the synchronized epoch.
+  [[nodiscard]] bool race_updates(const DataMessage& data, std::int64_t now_ns) noexcept;
+  void write_heartbeat() noexcept;
   // True, and counted, for live data that another path has already delivered. `datagram` is not validated.
   [[nodiscard]] bool skip_duplicate(std::span<const std::byte> datagram) noexcept;
   void on_fragments(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
@@ -125,19 +144,26 @@ class Receiver {
   void observe_heartbeat(std::uint64_t next_sequence, std::int64_t origin_time_ns) noexcept;
   void continue_epoch(std::int64_t now_ns) noexcept;
   void finish_transition() noexcept;
-  void write_feed_mark() noexcept { writer_.set_feed_mark(writer_.get_state().feed_mark.merge(feed_mark_)); }
+  void write_feed_mark() noexcept {
+    const FeedMark mark = writer_.get_state().feed_mark.merge(feed_mark_);
+    if (mark != writer_.get_state().feed_mark) acquire_writer().set_feed_mark(mark);
+  }
   void start_snapshot() noexcept;
   [[nodiscard]] std::uint64_t get_minimum_snapshot_sequence() const noexcept;
   void renew_clock_bound(const TimedUpdate* next_update, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::uint64_t get_flags(std::int64_t now_ns) const noexcept;
   void request_chunks(std::int64_t now_ns) noexcept;
   void poll_snapshot(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::uint64_t get_missing_size() const noexcept;
+  void check_link_backlog(std::int64_t now_ns) noexcept;
   void check_catch_up(std::int64_t now_ns) noexcept;
   void poll_repairs(std::int64_t now_ns) noexcept;
   void write_in_order(std::int64_t now_ns) noexcept;
 
   HostContext context_;
-  SegmentWriter& writer_;
+  const SegmentWriter& writer_;
+  SegmentWriter& exclusive_writer_;  // Only through acquire_writer.
+  RacingWriter* race_;
   MessageDecoder decoder_;
   ServerDirectory servers_;
   ClockProber prober_;
@@ -148,6 +174,7 @@ class Receiver {
   std::unique_ptr<Requester> repair_requester_;
   std::unique_ptr<Requester> snapshot_requester_;
   CatchUpSchedule catch_up_;
+  BacklogAge link_backlog_;
   ReorderWindow window_;
   SnapshotAssembler assembler_;
   EpochTransition transition_;
@@ -167,6 +194,8 @@ class Receiver {
   std::int64_t heartbeat_origin_ns_ = kNoTimeNs;
   // The next sequence and origin time of a status. They count once the live socket proves to be still empty.
   std::optional<std::pair<std::uint64_t, std::int64_t>> status_head_;
+  // With unicast: highest_live_sequence_ before a status raised it, until live data arrives again.
+  std::optional<std::uint64_t> live_end_before_silence_;
   FeedMark feed_mark_;  // Of epoch_. The segment gets it with the epoch, before a standby can continue that.
   std::int64_t live_drained_ns_ = kNoTimeNs;
   std::int64_t backlog_ns_ = kNoTimeNs;  // When it last read live data that had waited in its socket.

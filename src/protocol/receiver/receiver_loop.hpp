@@ -27,11 +27,13 @@ class ReceiverLoop {
     } else if (!has_work) {
       return false;
     }
-    context_.record_duty_cycle(start_ns);
+    context_.record_duty_cycle(start_ns, has_work ? std::optional(kThread) : std::nullopt);
     return has_work;
   }
 
  private:
+  static constexpr DaemonThread kThread =
+      std::is_same_v<Machine, Receiver> ? DaemonThread::kReceiver : DaemonThread::kFollower;
   static constexpr std::int64_t kControlIntervalNs = 40 * kMicrosecondNs;
   static constexpr std::int64_t kBacklogControlDelayNs = 200 * kMicrosecondNs;
 
@@ -67,8 +69,12 @@ class ReceiverLoop {
   // Returns whether the next pass should follow at once.
   bool poll_control() noexcept {
     const std::int64_t start_ns = context_.clock.read_time_ns();
-    const bool has_repairs = context_.drain_channel(Channel::kRepair, machine_);
-    const bool has_replies = context_.drain_channel(Channel::kControl, machine_);
+    // A flood must not delay live data. Repairs and chunks go first only while its socket has room.
+    const auto receive_urgent_live_data = [&] {
+      if (!receiver_.is_recovering() || !has_spare_live_buffers()) receive_live_data(context_.clock.read_time_ns());
+    };
+    const bool has_repairs = context_.drain_channel(Channel::kRepair, machine_, receive_urgent_live_data);
+    const bool has_replies = context_.drain_channel(Channel::kControl, machine_, receive_urgent_live_data);
     const std::int64_t now_ns = context_.clock.read_time_ns();
     if (!poll_gate_.is_open(start_ns, now_ns)) return true;
     machine_.poll(now_ns);

@@ -107,7 +107,8 @@ void ServerDirectory::on_round_trip(std::uint32_t host_index, std::int64_t round
   // A paused process answers its queued probes all at once, each with a huge sample. Rising slowly and falling fast
   // keeps that from delaying the recovery after the pause.
   const std::int64_t sample_ns =
-      std::clamp(round_trip_ns, kMinRoundTripNs, std::min(get_timeout_ns(host_index), kMaxRoundTripNs));
+      std::clamp(round_trip_ns, kMinRoundTripNs,
+                 std::min(get_timeout_ns(host_index), std::max(kMaxRoundTripNs, 3 * min_timeout_ns_)));
   Peer& peer = peers_[host_index];
   peer.recent_min_ns = std::min(std::exchange(peer.last_sample_ns, sample_ns), sample_ns);
   const std::int64_t smoothed_ns = peer.round_trip_ns.value_or(sample_ns);

@@ -12,7 +12,8 @@ constexpr std::uint64_t kPrefetchDistance = 16;
 SnapshotAssembler::SnapshotAssembler(const SegmentWriter& writer)
     : writer_(writer),
       entries_(get_max_snapshot_entries(writer.get_geometry().max_instruments)),
-      user_values_(writer.get_geometry().max_instruments, writer.get_geometry().user_kind_count),
+      user_values_(writer.get_geometry().max_instruments, writer.get_geometry().user_kind_count,
+                   writer.get_geometry().book_depth),
       directory_(writer.get_geometry().max_instruments) {}
 
 void SnapshotAssembler::reset() noexcept {
@@ -64,6 +65,8 @@ bool SnapshotAssembler::store_entries(const Message& chunk, const ChunkHeader& h
                     user_values_.open_row(index)[kind_index] = read_unaligned<UserValue>(value_bytes);
                     value_bytes = value_bytes.subspan(sizeof(UserValue));
                   });
+                  const std::span book = user_values_.get_books().open_row(index, entry.book_depth);
+                  std::copy_n(value_bytes.begin(), book.size_bytes(), std::as_writable_bytes(book).begin());
                 });
   if (header.base_sequence == 0) return true;
   const std::size_t count = range.begin == 0 && header.position.instrument_count == 0 ? 0 : range.get_size();
@@ -112,8 +115,7 @@ void SnapshotAssembler::apply_update(const Update& update, std::uint64_t sequenc
   if (!has_instrument(update)) return;
   while (instrument_count_ <= update.instrument_id) entries_[instrument_count_++] = {};
   if (!lacks_update(update.instrument_id, sequence)) return;
-  detail::apply_update(entries_[update.instrument_id], update, sequence, feed_gap_);
-  user_values_.apply_update(update.instrument_id, update);
+  user_values_.apply_update(update.instrument_id, entries_[update.instrument_id], update, sequence, feed_gap_);
   if (update.kind == UpdateKind::kDefinition) index_symbol(update.instrument_id);
 }
 

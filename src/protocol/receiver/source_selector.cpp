@@ -87,6 +87,7 @@ void SourceSelector::update_source(std::uint32_t host_index, Change change) noex
 }
 
 bool SourceSelector::is_full(const Source& source) const noexcept {
+  if (context_.config.is_link()) return false;  // The requester's window is all that one source gets.
   const std::uint64_t block_count = source.level == 0 && level_ > 1 ? kMaxIndirectBlocks : kMaxBlocksPerSource;
   return source.outstanding_size > (block_count - 1) * kMaxBytesPerSend;
 }
@@ -180,7 +181,9 @@ void SourceSelector::on_behind(std::uint32_t host_index, std::uint64_t next_sequ
   });
 }
 
+// Servers that stalled together with this one may have resumed too, so each gets one more request before a snapshot.
 void SourceSelector::on_refusal(std::uint32_t host_index, std::uint64_t sequence) noexcept {
+  for (Source& source : sources_) source.failed_until_ns = kNoTimeNs;
   update_source(host_index, [&](Source& source) { source.refused_end = std::max(source.refused_end, sequence + 1); });
 }
 

@@ -15,13 +15,14 @@ class RecoveryLoop {
   // One pass, which never blocks. Returns whether the next should follow at once. Throws if the segment cannot be read.
   bool poll() {
     const std::int64_t start_ns = context_.clock.read_time_ns();
-    context_.drain_channel(Channel::kControl, server_);
+    const bool has_requests = context_.drain_channel(Channel::kControl, server_);
     // Last, because the ring gains what another server multicasts, and the poll must know that it was already sent.
     const std::int64_t drain_start_ns = context_.clock.read_time_ns();
-    context_.drain_channel(Channel::kRepair, server_);
+    const bool has_repairs = context_.drain_channel(Channel::kRepair, server_);
     const std::int64_t now_ns = context_.clock.read_time_ns();
     const bool has_work = !poll_gate_.is_open(drain_start_ns, now_ns) || server_.poll(now_ns);
-    context_.record_duty_cycle(start_ns);
+    const bool is_busy = has_requests || has_repairs || has_work;
+    context_.record_duty_cycle(start_ns, is_busy ? std::optional(DaemonThread::kRecovery) : std::nullopt);
     return has_work;
   }
 

@@ -15,11 +15,20 @@ RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& 
     : context_(context),
       segment_(segment),
       encoder_(context.config),
-      total_budget_(context.config.total_repair_bytes_per_second),
-      host_budgets_(context.config.hosts.size(), ByteBudget(context.config.host_repair_bytes_per_second)),
-      request_times_ns_(context.config.hosts.size(), kNoTimeNs) {
-  for (std::size_t index = 0; index < context.config.hosts.size(); ++index) {
-    context.counters.hosts[index].address.set(context.config.hosts[index].address);
+      total_budget_(context.config.total_repair_bytes_per_second) {
+  update_hosts();
+}
+
+void RecoveryOutput::update_hosts() {
+  const std::vector<HostConfig>& hosts = context_.config.hosts;
+  host_budgets_.resize(hosts.size(), ByteBudget(context_.config.host_repair_bytes_per_second));
+  request_times_ns_.resize(hosts.size(), kNoTimeNs);
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    HostCounters& counters = context_.counters.hosts[index];
+    if (counters.address.get() == hosts[index].address) continue;
+    for (SharedValue* const value : {&counters.request_count, &counters.bytes_sent, &counters.budget_exhaustions})
+      value->set(0);
+    counters.address.set(hosts[index].address);
   }
 }
 

@@ -27,6 +27,8 @@ class RecoveryOutput {
  public:
   RecoveryOutput(const HostContext& context, const ServedSegment& segment);
 
+  // Follows a change of the hosts.
+  void update_hosts();
   void send_status(std::uint32_t host_index, const Refusal& refusal) noexcept;
   // Queues the parts of `request` that are within `limits`. Only a recent loss is presumed to be shared.
   void schedule_request(SendScheduler& scheduler, std::uint32_t host_index, const RequestMessage& request,

@@ -2,6 +2,9 @@
 
 #include <stdexcept>
 #include <string>
+#include <utility>
+
+#include "os/thread_exit_signal.hpp"
 
 namespace furlong {
 namespace {
@@ -16,7 +19,7 @@ constexpr std::int64_t kPeerPollIntervalNs = 100 * kMillisecondNs;
 bool has_spinning_client(const HostContext& context) noexcept {
   const HostConfig& own_host = context.get_host();
   return std::ranges::any_of(context.config.hosts, [&](const HostConfig& host) {
-    return &host != &own_host && host.idle_strategy == IdleStrategy::kSpin &&
+    return &host != &own_host && !host.is_removed && host.idle_strategy == IdleStrategy::kSpin &&
            (own_host.is_publisher || !host.is_recovery);
   });
 }
@@ -26,14 +29,17 @@ bool has_spinning_client(const HostContext& context) noexcept {
 void validate_segment(const SegmentView& view, const ClusterConfig& config) {
   const std::uint32_t segment_max_instruments = view.get_geometry().max_instruments;
   if (segment_max_instruments <= config.max_instruments &&
-      view.get_geometry().user_kind_count <= config.user_kind_count) {
+      view.get_geometry().user_kind_count <= config.user_kind_count &&
+      view.get_geometry().book_depth <= config.book_depth) {
     return;
   }
-  throw std::runtime_error(
-      "the host's writer has another configuration: segment_max_instruments=" +
-      std::to_string(segment_max_instruments) + " max_instruments=" + std::to_string(config.max_instruments) +
-      " segment_user_kind_count=" + std::to_string(view.get_geometry().user_kind_count) +
-      " user_kind_count=" + std::to_string(config.user_kind_count) + "; restart both with the same file");
+  throw std::runtime_error("the host's writer has another configuration: segment_max_instruments=" +
+                           std::to_string(segment_max_instruments) +
+                           " max_instruments=" + std::to_string(config.max_instruments) +
+                           " segment_user_kind_count=" + std::to_string(view.get_geometry().user_kind_count) +
+                           " user_kind_count=" + std::to_string(config.user_kind_count) +
+                           " segment_book_depth=" + std::to_string(view.get_geometry().book_depth) +
+                           " book_depth=" + std::to_string(config.book_depth) + "; restart both with the same file");
 }
 
 RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& provider)
@@ -42,15 +48,31 @@ RecoveryServer::RecoveryServer(const HostContext& context, SegmentProvider& prov
       decoder_(context.config, context.host_index, context.counters),
       output_(context, segment_),
       repairs_(context.config, context.get_host().ring_slots, output_),
-      snapshots_(context, output_),
-      should_spin_(is_dedicated() && context.get_host().idle_strategy == IdleStrategy::kSpin &&
-                   has_spinning_client(context)) {
+      snapshots_(context, output_) {
   if (context.config.transport == TransportKind::kUnicast) waiting_requests_.reserve(kMaxWaitingCount);
+  update_hosts();
+}
+
+void RecoveryServer::update_hosts() noexcept {
+  const ClusterConfig& config = context_.config;
+  if (std::exchange(host_list_version_, config.host_list_version) == config.host_list_version) [[likely]]
+    return;
+  output_.update_hosts();
+  repairs_.set_host_count(config.hosts.size());
+  snapshots_.set_host_count(config.hosts.size());
+  should_spin_ =
+      is_dedicated() && context_.get_host().idle_strategy == IdleStrategy::kSpin && has_spinning_client(context_);
+}
+
+bool RecoveryServer::has_publisher_exited() const noexcept {
+  return context_.get_host().is_publisher && segment_.view &&
+         ThreadExitSignal::has_exited(segment_.view->get_publisher_exit_word());
 }
 
 void RecoveryServer::refresh_head() noexcept {
   segment_.head = segment_.view ? segment_.view->read_head() : std::nullopt;
   if (!segment_.head) return;
+  if ((segment_.head->flags & kOriginFlag) != 0 && has_publisher_exited()) segment_.head->flags |= kPublisherExitedFlag;
   segment_.highest.epoch = std::max(segment_.highest.epoch, segment_.head->epoch);
   context_.counters[Counter::kEpochCounter].set(segment_.head->epoch.counter);
   context_.counters[Counter::kSequence].set(segment_.head->next_sequence - 1);
@@ -62,6 +84,7 @@ void RecoveryServer::refresh_head() noexcept {
 
 void RecoveryServer::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   if (source == context_.get_endpoint(context_.host_index, Port::kRecovery)) return;  // Its own multicast.
+  update_hosts();
   decoder_.visit_messages(batch, source, [&](const Message& message) { on_message(message, now_ns); });
 }
 
@@ -114,7 +137,9 @@ bool RecoveryServer::try_serve_request(std::uint32_t host_index, const RequestMe
 }
 
 bool RecoveryServer::poll(std::int64_t now_ns) {
-  if (now_ns >= next_announcement_ns_) {
+  update_hosts();
+  const bool has_exited = has_publisher_exited();
+  if (std::exchange(is_exit_announced_, has_exited) != has_exited || now_ns >= next_announcement_ns_) {
     next_announcement_ns_ = now_ns + (is_dedicated() || !segment_.view ? get_announcement_interval_ns(context_.config)
                                                                        : kPeerPollIntervalNs);
     if (provider_.release_removed_segment()) segment_.view.reset();

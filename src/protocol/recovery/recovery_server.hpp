@@ -11,7 +11,8 @@ namespace furlong {
 void validate_segment(const SegmentView& view, const ClusterConfig& config);
 
 // Serves repairs from its host's ring, snapshots from its table, and clock probes. It also tells the publishers how
-// far the stream has advanced here, and the highest epoch that any host follows. A peer server only answers requests.
+// far the stream has advanced here, the highest epoch that any host follows, and at once that its host's publisher has
+// exited. A peer server only answers requests.
 //
 // Its transport is the Port::kRecovery socket. Its input is that socket and, with multicast, the repair group, from
 // which it learns what other servers have already sent. Drain both before each poll.
@@ -24,6 +25,8 @@ class RecoveryServer {
   bool poll(std::int64_t now_ns);
   // After a poll that returned false: when to poll again, unless a datagram arrives first.
   [[nodiscard]] std::int64_t get_next_poll_ns() const noexcept { return next_poll_ns_; }
+  // Of its segment and of any host that has contacted it.
+  [[nodiscard]] const Epoch& get_highest_epoch() const noexcept { return segment_.highest.epoch; }
   // Whether its thread should poll without blocking. A wake-up takes longer than the rest of a repair.
   [[nodiscard]] bool should_spin() const noexcept { return should_spin_; }
 
@@ -36,6 +39,8 @@ class RecoveryServer {
   };
 
   [[nodiscard]] bool is_dedicated() const noexcept { return context_.get_host().is_recovery; }
+  void update_hosts() noexcept;
+  [[nodiscard]] bool has_publisher_exited() const noexcept;  // The one of its own host.
   void refresh_head() noexcept;
   void on_message(const Message& message, std::int64_t now_ns) noexcept;
   void on_request(const Message& message, std::int64_t now_ns) noexcept;
@@ -51,8 +56,10 @@ class RecoveryServer {
   RepairService repairs_;
   SnapshotService snapshots_;
   std::vector<WaitingRequest> waiting_requests_;  // It never exceeds its initial capacity.
-  bool should_spin_;
+  bool should_spin_ = false;
+  std::optional<std::uint64_t> host_list_version_;
 
+  bool is_exit_announced_ = false;
   std::int64_t next_announcement_ns_ = kNoTimeNs;
   std::int64_t next_poll_ns_ = kNoTimeNs;
 };

@@ -18,6 +18,10 @@ class RepairService {
         next_pending_times_ns_(config.hosts.size(), kNoTimeNs),
         is_unicast_(config.transport == TransportKind::kUnicast) {}
 
+  void set_host_count(std::size_t host_count) {
+    scheduler_.set_host_count(host_count);
+    next_pending_times_ns_.resize(host_count, kNoTimeNs);
+  }
   void clear() noexcept {
     scheduler_.clear();
     requested_end_ = 0;

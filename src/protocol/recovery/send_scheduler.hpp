@@ -33,6 +33,11 @@ class SendScheduler {
 
   SendScheduler(std::size_t host_count, bool can_multicast);
 
+  // The count never decreases.
+  void set_host_count(std::size_t host_count) {
+    hosts_.resize(host_count);
+    reachabilities_.resize(host_count);
+  }
   void clear() noexcept;
   void forget_multicasts() noexcept { multicasts_ = {}; }
   void add_request(const Request& request, std::int64_t now_ns) noexcept;

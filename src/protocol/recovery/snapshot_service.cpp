@@ -15,7 +15,7 @@ SnapshotService::SnapshotService(const HostContext& context, RecoveryOutput& out
     : counters_(context.counters),
       output_(output),
       scheduler_(output.make_scheduler()),
-      slice_(context.config.user_kind_count),
+      slice_(context.config.user_kind_count, context.config.book_depth),
       slice_size_(TableSlice::kMaxEntryCount),
       base_sequences_(context.config.hosts.size()) {}
 

@@ -11,6 +11,10 @@ class SnapshotService {
  public:
   SnapshotService(const HostContext& context, RecoveryOutput& output);
 
+  void set_host_count(std::size_t host_count) {
+    scheduler_.set_host_count(host_count);
+    base_sequences_.resize(host_count);
+  }
   void clear() noexcept { scheduler_.clear(); }
   // `head` has reached request.minimum_sequence.
   void on_request(const StreamState& head, std::uint32_t host_index, const RequestMessage& request,

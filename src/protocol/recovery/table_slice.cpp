@@ -46,9 +46,7 @@ bool TableSlice::on_update(const Record& record, const detail::FeedGapMark& feed
   if (update.instrument_id < indexes_.begin || update.instrument_id >= indexes_.end) return true;
   const std::size_t row_index = update.instrument_id - indexes_.begin;
   if (row_index >= entries_.size()) entries_.resize(row_index + 1);
-  if (entries_[row_index].sequence < record.sequence)
-    detail::apply_update(entries_[row_index], update, record.sequence, feed_gap);
-  user_values_.apply_update(row_index, update);
+  user_values_.replay_update(row_index, entries_[row_index], update, record.sequence, feed_gap);
   return true;
 }
 

@@ -13,7 +13,8 @@ class TableSlice {
  public:
   static constexpr std::uint64_t kMaxEntryCount = 8192;
 
-  explicit TableSlice(std::uint32_t user_kind_count) : user_values_(kMaxEntryCount, user_kind_count) {
+  explicit TableSlice(std::uint32_t user_kind_count, std::uint32_t book_depth = 0)
+      : user_values_(kMaxEntryCount, user_kind_count, book_depth) {
     entries_.reserve(kMaxEntryCount);
   }
 
@@ -36,6 +37,9 @@ class TableSlice {
   static bool needs_entry(std::uint32_t /*instrument_id*/) noexcept { return true; }
   [[nodiscard]] std::uint32_t get_next_id() const noexcept;
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry) noexcept;
+  void on_book(std::uint32_t /*instrument_id*/, std::span<const BookLevel> row) noexcept {
+    user_values_.get_books().set_row(entries_.size() - 1, row);
+  }
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
   [[nodiscard]] std::uint64_t get_first_former_index() const noexcept { return former_symbol_count_; }
   void on_former_symbol(const FormerSymbol& former) noexcept;

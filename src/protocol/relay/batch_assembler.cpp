@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::int64_t kMaxInitialReorderTimeoutNs = 4 * kMillisecondNs;
 constexpr std::int64_t kReorderDelayHalfLifeNs = 500 * kMillisecondNs;
+// One batch in this many, and this many in a row, may be repaired although they are only late.
+constexpr std::uint32_t kBatchesPerOutlier = 32;
+constexpr std::uint32_t kMaxConsecutiveOutlierCount = 8;
 
 }  // namespace
 
@@ -61,16 +64,28 @@ void BatchAssembler::extend_window(std::uint64_t batch_number) noexcept {
 
 void BatchAssembler::complete_batch(Slot& slot, std::int64_t now_ns) noexcept {
   slot.state = SlotState::kComplete;
+  slot.complete_ns = now_ns;
   if (slot.batch_number < next_number_) late_number_ = slot.batch_number;
-  if (now_ns >= next_decay_ns_) {
-    next_decay_ns_ = now_ns + kReorderDelayHalfLifeNs;
-    reorder_delay_ns_ /= 2;
-  }
-  reorder_delay_ns_ = std::clamp(now_ns - slot.overtaken_ns, reorder_delay_ns_, get_max_forwarding_delay_ns(config_));
+  record_reorder_delay(now_ns - slot.overtaken_ns, now_ns);
   for (; complete_end_number_ < slot.batch_number; ++complete_end_number_) {
     get_slot(complete_end_number_).overtaken_ns = now_ns;
   }
   complete_end_number_ = std::max(complete_end_number_, slot.batch_number + 1);
+}
+
+// A timeout above half of max_age makes every lost batch a stale period. It is worth that only if so many batches are
+// late that their repairs would overload the hosts (journal/half-stalled-hosts.md).
+void BatchAssembler::record_reorder_delay(std::int64_t delay_ns, std::int64_t now_ns) noexcept {
+  if (now_ns >= next_decay_ns_) {
+    next_decay_ns_ = now_ns + kReorderDelayHalfLifeNs;
+    reorder_delay_ns_ /= 2;
+  }
+  outlier_credit_ = std::min(outlier_credit_ + 1, kMaxConsecutiveOutlierCount * kBatchesPerOutlier);
+  if (delay_ns > std::max(reorder_delay_ns_, config_.max_age_ns / 4) && outlier_credit_ >= kBatchesPerOutlier) {
+    outlier_credit_ -= kBatchesPerOutlier;
+    delay_ns = config_.max_age_ns / 4;
+  }
+  reorder_delay_ns_ = std::clamp(delay_ns, reorder_delay_ns_, get_max_forwarding_delay_ns(config_));
 }
 
 void BatchAssembler::skip_overdue_batches(std::int64_t drained_ns) noexcept {
@@ -85,14 +100,15 @@ void BatchAssembler::skip_overdue_batches(std::int64_t drained_ns) noexcept {
   }
 }
 
-std::optional<ReceivedBatch> BatchAssembler::release_batch() noexcept {
+std::optional<AssembledBatch> BatchAssembler::release_batch() noexcept {
   if (!late_number_ && (next_number_ == end_number_ || get_slot(next_number_).state != SlotState::kComplete))
     return std::nullopt;
   Slot& slot = get_slot(late_number_ ? *late_number_ : next_number_++);
   late_number_.reset();
   free_buffer(slot);
-  return ReceivedBatch{{get_buffer(slot).first(slot.layout.batch_size), slot.layout.datagram_size},
-                       config_.get_endpoint(publisher_address_, Port::kSender)};
+  return AssembledBatch{{{get_buffer(slot).first(slot.layout.batch_size), slot.layout.datagram_size},
+                         config_.get_endpoint(publisher_address_, Port::kSender)},
+                        slot.complete_ns};
 }
 
 void BatchAssembler::free_buffer(Slot& slot) noexcept {

@@ -9,6 +9,10 @@
 
 namespace furlong {
 
+struct AssembledBatch : ReceivedBatch {
+  std::int64_t complete_ns = 0;  // Since then it has only waited for lower batches.
+};
+
 // Rebuilds the publisher's batches from their fragments, and restores their order, so that the Receiver sees one path
 // on which a hole is a loss.
 //
@@ -25,10 +29,12 @@ class BatchAssembler {
   // Stops waiting for the batches that are overdue. No fragment that arrived before drained_ns may be unread.
   void skip_overdue_batches(std::int64_t drained_ns) noexcept;
   // The next batch, with its publisher's sender as the source. It is valid until the next add_fragment.
-  [[nodiscard]] std::optional<ReceivedBatch> release_batch() noexcept;
+  [[nodiscard]] std::optional<AssembledBatch> release_batch() noexcept;
 
   // Fragments of lower epochs are ignored.
   [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }
+  // Follows the highest batch of that epoch.
+  [[nodiscard]] std::uint64_t get_end_number() const noexcept { return end_number_; }
 
  private:
   enum class SlotState : std::uint8_t { kEmpty, kPartial, kComplete, kReleased };
@@ -38,6 +44,7 @@ class BatchAssembler {
     std::uint8_t complete_column_count = 0;
     std::uint16_t buffer_index = 0;  // While kPartial or kComplete.
     BatchLayout layout;
+    std::int64_t complete_ns = 0;
     std::int64_t overtaken_ns = kMaxTimeNs;                    // When a higher batch was first complete.
     std::array<std::uint16_t, kMaxColumnCount> shard_masks{};  // By column.
   };
@@ -49,6 +56,7 @@ class BatchAssembler {
   void start_window(std::uint64_t batch_number) noexcept;
   void extend_window(std::uint64_t batch_number) noexcept;
   void complete_batch(Slot& slot, std::int64_t now_ns) noexcept;
+  void record_reorder_delay(std::int64_t delay_ns, std::int64_t now_ns) noexcept;
   void free_buffer(Slot& slot) noexcept;
 
   const ClusterConfig& config_;
@@ -59,8 +67,9 @@ class BatchAssembler {
   std::uint64_t complete_end_number_ = 0;  // Follows the highest complete batch.
   std::uint64_t end_number_ = 0;
   std::optional<std::uint64_t> late_number_;  // A skipped batch that has just become complete.
-  // The longest recent time from a batch's being overtaken to its completion.
+  // The longest recent time from a batch's being overtaken to its completion, except for rare outliers.
   std::int64_t reorder_delay_ns_ = 0;
+  std::uint32_t outlier_credit_ = 0;  // In completed batches.
   std::int64_t next_decay_ns_ = kNoTimeNs;
   std::vector<Slot> slots_{kWindowSize};
   // The last freed buffer is used first, so only a few are ever resident or in the cache.

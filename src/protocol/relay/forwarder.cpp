@@ -1,8 +1,10 @@
 #include "protocol/relay/forwarder.hpp"
 
+#include "protocol/stage_samples.hpp"
+
 namespace furlong {
 
-void Forwarder::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t /*now_ns*/) noexcept {
+void Forwarder::on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept {
   if (!can_forward(context_.get_host())) return;
   visit_datagrams(batch, [&](std::span<const std::byte> datagram) {
     const auto result = reader_.read_fragment(datagram);
@@ -13,6 +15,7 @@ void Forwarder::on_datagrams(const DatagramBatch& batch, const Endpoint& source,
     const FragmentHeader& header = fragment->header;
     if (header.is_probe()) return forward_probe(header, datagram);
     if (!is_new_fragment(header)) return;
+    sample_forwarding(context_, header, now_ns);
     if (datagram.size() != pending_datagram_size_ || header.publisher_address != pending_publisher_address_)
       flush_fragments();
     pending_publisher_address_ = header.publisher_address;
@@ -34,7 +37,10 @@ bool Forwarder::is_new_fragment(const FragmentHeader& header) noexcept {
 }
 
 void Forwarder::forward_probe(const FragmentHeader& header, std::span<const std::byte> datagram) const noexcept {
-  if (std::ranges::count(context_.config.hosts, header.reporter_address, &HostConfig::address) == 0) return;
+  if (std::ranges::count(context_.config.hosts, header.reporter_address, &HostConfig::address) == 0 &&
+      !context_.config.may_join(header.reporter_address)) {
+    return;
+  }
   context_.transport.send(context_.config.get_endpoint(header.reporter_address, Port::kLive),
                           {datagram, datagram.size()});
 }
@@ -45,7 +51,7 @@ void Forwarder::flush_fragments() noexcept {
   const std::vector<HostConfig>& hosts = context_.config.hosts;
   for (std::size_t distance = 0; distance < hosts.size(); ++distance) {
     const HostConfig& host = hosts[(context_.host_index + distance) % hosts.size()];
-    if (host.address == pending_publisher_address_ || host.is_removed) continue;
+    if (host.address == pending_publisher_address_ || !context_.config.takes_live_data(host)) continue;
     const std::size_t size = context_.transport.send(context_.config.get_endpoint(host.address, Port::kLive),
                                                      {pending_bytes_, pending_datagram_size_});
     if (distance != 0) context_.counters[Counter::kRelayBytesSent].add(size);

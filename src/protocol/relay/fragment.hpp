@@ -47,7 +47,7 @@ struct FragmentHeader {
   std::uint32_t reporter_address = 0;  // This host, if any, sends the publisher a receipt.
   std::uint8_t shard_index = 0;
   std::uint8_t column_index = 0;
-  std::uint16_t padding = 0;
+  std::uint16_t sender_delay = 0;       // The SenderDelay of the batch's first update, as in DataHeader::feed_flags.
   std::uint32_t forwarder_address = 0;  // No other host forwards it, or gets the credit for its receipt.
 
   [[nodiscard]] bool is_probe() const noexcept { return layout == BatchLayout{}; }
@@ -77,7 +77,7 @@ struct Fragment {
 class FragmentReader {
  public:
   explicit FragmentReader(const ClusterConfig& config)
-      : config_(config), envelope_reader_({config.stream, config.keys}) {}
+      : config_(config), envelope_reader_({config.get_wire_name(), config.keys}) {}
 
   // An authentic fragment of this stream that names a configured publisher, or else the counter of the reason.
   [[nodiscard]] std::variant<Fragment, Counter> read_fragment(std::span<const std::byte> datagram) noexcept;

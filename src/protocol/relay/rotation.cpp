@@ -24,16 +24,21 @@ Rotation::Rotation(const HostContext& context) : context_(context) {
 }
 
 void Rotation::reset(std::int64_t now_ns) noexcept {
-  hosts_.assign(context_.config.hosts.size(), {.receipt_ns = now_ns});
+  hosts_.clear();
+  for (const HostConfig& host : context_.config.hosts)
+    hosts_.push_back({.address = can_forward(host) ? host.address : 0, .receipt_ns = now_ns});
   review_hosts(now_ns);
 }
 
 void Rotation::review_hosts(std::int64_t now_ns) noexcept {
-  // A host that a reload adds is started later.
-  hosts_.resize(context_.config.hosts.size(), {.is_silent = true});
+  hosts_.resize(context_.config.hosts.size());
   candidates_.clear();
   for (std::uint32_t index = 0; index < hosts_.size(); ++index) {
-    if (can_forward(context_.config.hosts[index])) candidates_.push_back(index);
+    const HostConfig& host = context_.config.hosts[index];
+    const std::uint32_t address = can_forward(host) ? host.address : 0;
+    // A new host, also at the index of a departed one, first has to pass a sample.
+    if (hosts_[index].address != address) hosts_[index] = {.address = address, .is_silent = true};
+    if (address != 0) candidates_.push_back(index);
   }
   if (candidates_.size() < kMinHostCount) candidates_.clear();
   find_responsive_hosts(now_ns);
@@ -99,7 +104,9 @@ void Rotation::on_receipt(std::uint32_t forwarder_address, std::int64_t send_tim
   if (index == candidates_.end() || send_time_ns > hosts_[*index].sample_ns) return;
   HostState& host = hosts_[*index];
   host.receipt_ns = now_ns;
-  host.round_trip_ns = std::min(now_ns - send_time_ns, kMaxRoundTripNs);
+  // A reporter that resumes confirms old samples of every host, which later ones have overtaken.
+  host.confirmed_ns = std::max(host.confirmed_ns, send_time_ns);
+  if (send_time_ns == host.confirmed_ns) host.round_trip_ns = std::min(now_ns - send_time_ns, kMaxRoundTripNs);
   host.is_silent = false;
   if (host.is_awaited && send_time_ns == host.sample_ns) host.end_sample(host.round_trip_ns > sample_timeout_ns_);
 }

@@ -36,10 +36,12 @@ class Rotation {
 
  private:
   struct HostState {
-    std::int64_t sample_ns = kNoTimeNs;   // When the last sample began.
-    std::int64_t receipt_ns = kNoTimeNs;  // When the last receipt arrived, however late.
-    std::int64_t round_trip_ns = 0;
-    std::uint64_t failure_bits = 0;  // Of the last 64 samples. Bit 0 is the newest.
+    std::uint32_t address = 0;              // 0 while it cannot forward.
+    std::int64_t sample_ns = kNoTimeNs;     // When the last sample began.
+    std::int64_t receipt_ns = kNoTimeNs;    // When the last receipt arrived, however late.
+    std::int64_t confirmed_ns = kNoTimeNs;  // When the newest sample with a receipt began.
+    std::int64_t round_trip_ns = 0;         // Of that sample.
+    std::uint64_t failure_bits = 0;         // Of the last 64 samples. Bit 0 is the newest.
     bool is_awaited = false;
     bool is_silent = false;
     bool is_unreliable = false;

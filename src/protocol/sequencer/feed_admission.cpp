@@ -70,6 +70,10 @@ inline bool contradicts(const FeedMark& mark, std::uint64_t first_sequence, cons
 
 }  // namespace
 
+bool are_updates_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept {
+  return are_publishable(updates, config);
+}
+
 FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks& clocks, const StreamState& stream,
                              Counters& counters, FeedSink& sink, bool is_feed_shared)
     : config_(config),
@@ -157,7 +161,7 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
   if (result != PublishResult::kAccepted || end_sequence <= position_.next_sequence) return result;
 
   measure_times(call, now_ns);
-  has_stated_loss_ = false;
+  has_loss_ = false;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
@@ -191,7 +195,7 @@ PublishResult FeedAdmission::publish_invalid_run(UpdateRun run, bool is_one_mess
       run.updates, [&](const Update& update) { return check_update(update, config_) != PublishResult::kAccepted; }));
   if (is_one_message) run.updates = skip_to_last_gap(run.updates);
   while (!run.updates.empty()) {
-    if (run.updates.front().kind == UpdateKind::kFeedGap) sink_.apply_gap(run.first_sequence, now_ns);
+    if (run.updates.front().kind == UpdateKind::kFeedGap) sink_.apply_gap(run.first_sequence, false, now_ns);
     const auto candidates = run.updates.first(std::min(run.updates.size(), copies_.size()));
     const std::span<const Update> part(candidates.begin(),
                                        std::ranges::find(candidates.subspan(1), UpdateKind::kFeedGap, &Update::kind));
@@ -237,16 +241,20 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
 }
 
 // One heartbeat can overtake a message, so a jump takes kJumpTimeoutNs of heartbeats at one position, and nothing else.
+// It never goes further beyond the last known position than a single message may, also without a state.
 bool FeedAdmission::confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept {
-  // Nothing repairs a shared feed. Its heartbeats may therefore skip a plausible loss, or start the state after a
-  // reset. A linked handler may still be repairing, unless it has shown otherwise.
   const bool is_stream_ahead =
       stream_.feed_generation == generation_ && is_earlier(position_, stream_.get_feed_position());
-  const FeedPosition known = is_stream_ahead ? stream_.get_feed_position() : position_;
-  const bool is_plausible = is_empty(known) || (position.session_id == known.session_id &&
-                                                position.next_sequence - known.next_sequence <= kMaxPlausibleJump);
-  const bool is_unrepaired = is_feed_shared_ || has_stated_loss_ || position == position_before_reset_;
-  if (is_empty(position) && position.session_id == jump_position_.session_id && !is_empty(jump_position_))
+  FeedPosition known = is_stream_ahead ? stream_.get_feed_position() : position_;
+  const std::uint64_t min_sequence = known.next_sequence;
+  if (is_empty(known))
+    known = position.session_id == position_before_reset_.session_id ? position_before_reset_
+                                                                     : FeedPosition{position.session_id};
+  const bool is_plausible = position.session_id == known.session_id && position.next_sequence >= min_sequence &&
+                            position.next_sequence <= known.next_sequence + kMaxPlausibleJump;
+  // A linked handler may still be repairing, unless it has shown otherwise.
+  const bool is_unrepaired = is_feed_shared_ || has_loss_ || has_pending_loss_ || position == position_before_reset_;
+  if (is_empty(position) && position.session_id == jump_position_.session_id)
     jump_position_ = {};  // That session has had no message.
   if (!is_plausible || !is_unrepaired || is_empty(position)) return false;
   if (std::exchange(jump_position_, position) != position || times_.arrival_ns > jump_start_ns_)
@@ -275,8 +283,7 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  has_stated_loss_ = true;
-  raise_stated_sequence(position_.next_sequence);
+  stated_sequence_ = position_.next_sequence;
   // Unsequenced heartbeats may precede a sequenced session.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_)))
     has_pending_loss_ = true;
@@ -287,8 +294,9 @@ void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
 void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept {
   if (session_id == 0) return;
   if (session_id == position_.session_id) {
+    has_loss_ = true;
     held_jump_.record_loss();
-    sink_.apply_gap(position_.next_sequence, now_ns);
+    sink_.apply_gap(position_.next_sequence, stated_sequence_ != position_.next_sequence, now_ns);
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {
     refused_session_id_ = session_id;
   }
@@ -303,6 +311,34 @@ void FeedAdmission::reset(std::uint64_t generation, std::int64_t now_ns, bool is
   enter_session({}, now_ns);
 }
 
+// Where the age counts from the arrival, it needs the earlier of both lines', which a racer does not know.
+std::optional<FeedTerms> FeedAdmission::make_terms() const noexcept {
+  const std::uint64_t session_id = position_.session_id;
+  if (!is_feed_shared_ || is_private_session(session_id) || config_.feed_clock == FeedClock::kArrival ||
+      source_clock_.get_bound().session_id != session_id || newest_.next_sequence == 0 ||
+      !is_confirmed_by_stream(position_) || stream_.feed_mark.next_sequence <= 1 ||
+      stream_.feed_mark.next_sequence > position_.next_sequence || has_conflict() || !held_jump_.is_empty() ||
+      has_pending_loss_ || refused_session_id_ == session_id) {
+    return std::nullopt;
+  }
+  return FeedTerms{std::max({newest_.feed_time_ns, heartbeat_time_ns_, stream_.feed_mark.feed_time_ns}),
+                   std::max(reset_ns_, kUnboundedOriginNs), source_clock_.get_bound()};
+}
+
+void FeedAdmission::follow_stream(std::int64_t update_feed_time_ns, std::int64_t heartbeat_feed_time_ns) noexcept {
+  const FeedPosition position = stream_.get_feed_position();
+  if (std::exchange(position_.next_sequence, position.next_sequence) != position.next_sequence)
+    newest_ = {update_feed_time_ns, position.next_sequence};
+  heartbeat_time_ns_ = std::max(heartbeat_time_ns_, heartbeat_feed_time_ns);
+  if (stream_.origin_time_ns <= times_.origin_ns) return;
+  times_ = {std::max(times_.arrival_ns, stream_.origin_time_ns), stream_.origin_time_ns};
+  ++timed_call_count_;
+}
+
+void FeedAdmission::record_arrival(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+  measure_times(batch, now_ns);
+}
+
 // The stream's mark can arrive after the message that it contradicts.
 bool FeedAdmission::has_conflict() const noexcept {
   return has_conflict_ || contradicts_stream(oldest_.next_sequence - 1, oldest_) ||
@@ -314,7 +350,6 @@ FeedMark FeedAdmission::make_mark() const noexcept {
   FeedMark mark = newest_.next_sequence >= stream_.feed_mark.next_sequence ? newest_ : stream_.feed_mark;
   if (has_snapshot_start_) mark.feed_time_ns = std::max(mark.feed_time_ns, stream_.feed_mark.feed_time_ns);
   mark.is_trailing = mark.next_sequence < position_.next_sequence ? 1 : 0;
-  mark.has_stated_loss = stated_sequence_ != 0 ? 1 : 0;
   mark.is_late = excess_delay_ns_ > config_.max_age_ns / 2 ? 1 : 0;
   const std::int64_t empty_time_ns = mark.next_sequence <= 1 ? mark.feed_time_ns : 0;  // A mark can precede its data.
   return is_empty(position_) ? FeedMark{std::max(empty_time_ns, heartbeat_time_ns_), 1} : mark;
@@ -366,11 +401,11 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
     position_ = first;
-    sink_.apply_gap(first.next_sequence, now_ns);
+    sink_.apply_gap(first.next_sequence, true, now_ns);
   }
   if (first.session_id == refused_session_id_ || (has_pending_loss_ && !is_private)) [[unlikely]] {
     refused_session_id_ = 0;
-    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) raise_stated_sequence(1);
+    has_pending_loss_ = false;
     report_refusal(first.session_id, now_ns);
   }
   return PublishResult::kAccepted;
@@ -378,16 +413,11 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
 
 void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept {
   // An earlier session can replace one that has had no message, which then returns with its first.
-  if (is_empty(position_) && stated_sequence_ != 0) displaced_session_id_ = position_.session_id;
-  if (position.session_id == 0) {
-    displaced_session_id_ = 0;
-  } else if (position.session_id == displaced_session_id_) {
-    displaced_session_id_ = 0;
-    has_pending_loss_ = true;
-  }
+  if (has_loss_ && is_empty(position_) && position.session_id != 0 && !has_pending_loss_)
+    refused_session_id_ = position_.session_id;
   position_ = position;
   held_jump_.clear();
-  has_snapshot_start_ = has_conflict_ = false;
+  has_snapshot_start_ = has_conflict_ = has_loss_ = false;
   oldest_ = newest_ = {};
   stated_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;

@@ -2,14 +2,19 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "furlong/feed_message.hpp"
 #include "metrics/counters.hpp"
 #include "protocol/sequencer/feed_sink.hpp"
+#include "protocol/sequencer/feed_terms.hpp"
 #include "protocol/sequencer/held_jump.hpp"
 #include "protocol/sequencer/source_clock.hpp"
 
 namespace furlong {
+
+// True if a sink can take `updates` as they are.
+[[nodiscard]] bool are_updates_publishable(std::span<const Update> updates, const ClusterConfig& config) noexcept;
 
 // The one component that checks what a feed states, for every kind of feed. docs/feeds.md has the rules.
 //
@@ -29,10 +34,6 @@ class FeedAdmission {
   PublishResult admit_snapshot(const FeedSnapshot& snapshot, std::int64_t now_ns) noexcept;
   // A feed gap at the present position, as for a refused call. Before the first session, it waits for that.
   void report_loss(std::int64_t now_ns) noexcept;
-  // For another publisher's report_loss in this session. The caller gives its table the feed gap.
-  void raise_stated_sequence(std::uint64_t sequence) noexcept {
-    stated_sequence_ = std::max(stated_sequence_, sequence);
-  }
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void add_clock_sample(const SourceClockSample& sample) noexcept { source_clock_.add_sample(sample); }
@@ -46,12 +47,21 @@ class FeedAdmission {
     return times_.origin_ns = std::max(times_.origin_ns, kUnboundedOriginNs) + 1;
   }
 
+  // For the active publisher of a live feed, whose stream has every admitted update. Empty unless its state is
+  // ordinary.
+  [[nodiscard]] std::optional<FeedTerms> make_terms() const noexcept;
+  // Moves to the position of a stream that has grown under those terms. The times are those of its newest update and
+  // heartbeat since, or 0.
+  void follow_stream(std::int64_t update_feed_time_ns, std::int64_t heartbeat_feed_time_ns) noexcept;
+  // For a batch with updates that met the terms, and that the stream has.
+  void record_arrival(const FeedBatch& batch, std::int64_t now_ns) noexcept;
+
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
   [[nodiscard]] StateVersion get_version() const noexcept { return {generation_, position_}; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
-  // The highest position of the session at which any handler is known to have stated a loss, or 0. No table from before
-  // it is exact.
+  // The position of the session's last report_loss, or 0. Every other handler may have that loss too, and learn of it
+  // later.
   [[nodiscard]] std::uint64_t get_stated_sequence() const noexcept { return stated_sequence_; }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The number of calls that have stated the time of the state.
@@ -110,14 +120,12 @@ class FeedAdmission {
   std::int64_t excess_delay_ns_ = 0;
   bool has_conflict_ = false;
   bool has_snapshot_start_ = false;       // A snapshot preceded the first message.
-  bool has_stated_loss_ = false;          // Since the newest message.
+  bool has_loss_ = false;                 // A refused call or a reported loss follows the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first message of any session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   std::uint64_t stated_sequence_ = 0;
-  // A session that had a stated loss, and was replaced before its first message.
-  std::uint64_t displaced_session_id_ = 0;
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;

@@ -31,6 +31,13 @@ struct SourceClockSample {
 // feed's earlier delays, and a restarted publisher gives the same ages.
 class SourceClock {
  public:
+  // At the local time time_ns, (this host's clock - the source's) was at least offset_ns.
+  struct Bound {
+    std::uint64_t session_id = 0;
+    std::int64_t time_ns = kNoTimeNs;
+    std::int64_t offset_ns = 0;
+  };
+
   SourceClock(const ClusterConfig& config, const PublisherClocks& clocks, Counters& counters) noexcept
       : config_(config), clocks_(clocks), counters_(counters) {}
 
@@ -39,23 +46,22 @@ class SourceClock {
   // kUnboundedOriginNs. now_ns may be too early.
   [[nodiscard]] std::int64_t get_earliest_arrival_ns(std::uint64_t session_id, std::int64_t feed_time_ns,
                                                      std::int64_t now_ns) noexcept;
+  // Of the session that had the last message.
+  [[nodiscard]] const Bound& get_bound() const noexcept { return bound_; }
+  // The earliest arrival by `bound`. A result after the present contradicts that bound.
+  [[nodiscard]] static std::int64_t convert_feed_time(const ClusterConfig& config, const Bound& bound,
+                                                      std::int64_t feed_time_ns) noexcept;
 
  private:
-  // At the local time time_ns, (this host's clock - the source's) was at least offset_ns.
-  struct Bound {
-    std::uint64_t session_id = 0;
-    std::int64_t time_ns = kNoTimeNs;
-    std::int64_t offset_ns = 0;
-  };
-
   // The earliest local time at which the source's clock can show source_time_ns.
-  [[nodiscard]] std::int64_t convert_time(const Bound& bound, std::int64_t source_time_ns) const noexcept;
+  [[nodiscard]] static std::int64_t convert_time(const ClusterConfig& config, const Bound& bound,
+                                                 std::int64_t source_time_ns) noexcept;
   void read_wall_clock(std::uint64_t session_id) noexcept;
 
   const ClusterConfig& config_;
   const PublisherClocks& clocks_;
   Counters& counters_;
-  Bound bound_;       // Of the session that had the last message.
+  Bound bound_;
   Bound next_bound_;  // Of another session, which may be the next.
 };
 

@@ -30,7 +30,7 @@ class BatchPacer {
   [[nodiscard]] std::int64_t get_min_repeat_interval_ns() const noexcept { return interval_ns_; }
 
  private:
-  static constexpr std::uint64_t kTargetUpdateCount = 64;
+  static constexpr std::uint64_t kTargetUpdateCount = 128;
 
   std::int64_t interval_ns_;
   std::uint64_t next_sequence_ = 0;

@@ -6,7 +6,7 @@
 namespace furlong {
 
 StreamTransport::StreamTransport(const ClusterConfig& config, StreamScheduler& scheduler, Transport& groups)
-    : key_{get_stream_id(config.stream)},
+    : key_{get_stream_id(config.get_wire_name())},
       scheduler_(scheduler),
       multiplexer_(scheduler.get_multiplexer()),
       groups_(groups),

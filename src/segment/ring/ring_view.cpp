@@ -21,9 +21,22 @@ std::uint64_t LapView::copy_records(std::uint64_t count, RecordLine* records,
 std::uint64_t LapView::copy_singly(std::uint64_t index, std::uint64_t end_index, RecordLine* records,
                                    std::uint64_t prefetch_distance) const noexcept {
   return call_with_widest_vectors([=, this](auto width) {
-    const LapView lap = *this;  // A local copy stays in registers across the stores.
+    // Local copies stay in registers across the stores.
+    const LapView lap = *this;
+    RecordLine* const targets = records;
+    const std::uint64_t distance = prefetch_distance;
     std::uint64_t next_index = index;
     for (; next_index != end_index; ++next_index) {
+      if constexpr (width == kAvx2Width) {
+        for (; end_index - next_index >= LineQuad::kSize; next_index += LineQuad::kSize) {
+#pragma GCC unroll 4
+          for (std::size_t line = 0; line < LineQuad::kSize; ++line) lap.prefetch_record(next_index + line + distance);
+          if (!Slot::read_quad(lap.first_slot_ + next_index, lap.first_position_ + next_index, lap.lap_,
+                               targets + next_index))
+            break;
+        }
+        if (next_index == end_index) break;
+      }
       lap.prefetch_record(next_index + prefetch_distance);
       if (lap.poll_record<width>(next_index, records[next_index]) != SlotStatus::kValid) break;
     }

@@ -17,12 +17,13 @@ inline constexpr std::uint64_t kKeysPerIndexLine = 16;
 inline constexpr std::uint64_t kKeysPerIndexBlock = 64;
 using IndexBlock = std::array<std::uint32_t, kKeysPerIndexBlock>;
 
-// XORs the key's three bytes into the lap byte of each of four entries, so that a damaged one seems to be of another
-// lap. It is its own inverse.
-[[nodiscard]] inline WordPair toggle_index_parity(WordPair pair) noexcept {
-  using Entries [[gnu::vector_size(16)]] = std::uint32_t;
-  const auto entries = reinterpret_cast<Entries>(pair);
-  return reinterpret_cast<WordPair>(entries ^ (entries >> 16U ^ entries >> 8U ^ entries) << kIndexKeyBits);
+// XORs the key's three bytes into the lap byte of each entry, so that a damaged one seems to be of another lap. It is
+// its own inverse.
+template <std::size_t Width>
+[[gnu::always_inline]] inline void toggle_index_parity(typename VectorTypes<Width>::Aligned& words) noexcept {
+  auto entries = reinterpret_cast<typename VectorTypes<Width>::HalfWords>(words);
+  entries ^= (entries >> 16U ^ entries >> 8U ^ entries) << kIndexKeyBits;
+  words = reinterpret_cast<typename VectorTypes<Width>::Aligned>(entries);
 }
 
 // The memory of a ring. All of it is zero before the first record.
@@ -128,14 +129,17 @@ class RingView {
   // The keys of the block that starts at `position`, for a ring of at least one block. A damaged key, or one of another
   // lap, is at least 2^24. A cache line of keys appears once its last slot is written. The lap number repeats after 256
   // laps, so a run of keys counts only once its last slot, or a later one, has been read successfully.
+  template <std::size_t Width = kPortableWidth>
   [[nodiscard]] IndexBlock load_index_block(std::uint64_t position) const noexcept {
     const std::uint64_t* const words = get_index_words(position);
     const std::uint64_t laps = get_index_laps(position);
     IndexBlock keys;
 #pragma GCC unroll 16
-    for (std::size_t index = 0; index < kKeysPerIndexBlock / 4; ++index) {
-      const WordPair pair = toggle_index_parity(load_shared_pair(words + 2 * index)) ^ laps;
-      std::memcpy(&keys[4 * index], &pair, sizeof(pair));
+    for (std::size_t index = 0; index < kKeysPerIndexBlock / 2; index += Width) {
+      typename VectorTypes<Width>::Aligned entries;
+      load_shared_vector(words + index, entries);
+      toggle_index_parity<Width>(entries);
+      *reinterpret_cast<typename VectorTypes<Width>::Unaligned*>(&keys[2 * index]) = entries ^ laps;
     }
     return keys;
   }

@@ -14,7 +14,7 @@ namespace furlong {
 //
 // Invariant:
 // - get_cursor() <= get_position() <= get_cursor() + get_max_batch_size().
-// - Each position below get_position() was stored once, in increasing order. A reader that polls its slot can see it
+// - Each position below get_position() was stored, in increasing order. A reader that polls its slot can see it
 //   before the commit.
 // - The shared cursor is get_cursor(). The index has the keys of each line of kKeysPerIndexLine positions below it.
 // - A store fence precedes each lap, as Slot requires.
@@ -69,6 +69,37 @@ class RingWriter : public RingView {
     position_ = position + 1;
   }
 
+  // For a record whose slot another writer of this ring has stored, and fenced.
+  void adopt_record(const Record& record, std::uint32_t key) noexcept {
+    WordLine<kPortableWidth>::load<sizeof(Record) / 8>(&record).store<kWordsPerLine>(
+        &staged_[position_ % kStagedCount]);
+    staged_keys_[position_++ % kStagedCount] = key;
+  }
+
+  struct Run {
+    std::uint64_t count;
+    std::uint64_t partial_count;  // Of the updates that continue their message.
+  };
+  // adopt_record for the leading updates with ids below instrument_count, whose key is the id plus one. `records` has
+  // at most get_max_run_size(). Call it through call_with_widest_vectors.
+  template <std::size_t Width, typename RecordType>
+  Run adopt_run(std::span<const RecordType> records, std::uint64_t instrument_count) noexcept {
+    static_assert(sizeof(RecordType) == sizeof(RecordLine));
+    RecordLine* const staged = &staged_[position_ % kStagedCount];
+    std::uint32_t* const keys = &staged_keys_[position_ % kStagedCount];
+    Run run{};
+    for (const RecordType& record : records) {
+      const Update& update = record.update;
+      if (is_control(update.kind) || update.instrument_id >= instrument_count) [[unlikely]]
+        break;
+      run.partial_count += continues_message(update) ? 1 : 0;
+      keys[run.count] = update.instrument_id + 1;
+      WordLine<Width>::template load<kWordsPerLine>(&record).template store<kWordsPerLine>(&staged[run.count++]);
+    }
+    position_ += run.count;
+    return run;
+  }
+
   // The most updates that the next append_run can take: it stays within the batch, the lap and the staged copies.
   [[nodiscard]] std::uint64_t get_max_run_size() const noexcept {
     return std::min({cursor_ + max_batch_size_ - position_, ring_.slot_count - get_offset(position_),
@@ -105,15 +136,11 @@ class RingWriter : public RingView {
   }
 
 #if defined(FURLONG_HAS_LINE_GROUPS)
-  struct GroupRun {
-    std::uint64_t count;
-    std::uint64_t partial_count;  // Of the updates that continue their message.
-  };
   // append_run for whole groups of plain updates with ids below instrument_count, whose key is the id plus one. It also
   // stops at a group in which a word has its top bit.
   template <typename GetUpdate>
-  [[FURLONG_AVX512]] GroupRun append_groups(std::uint64_t max_count, std::uint64_t first_sequence,
-                                            std::uint64_t instrument_count, GetUpdate get_update) noexcept {
+  [[FURLONG_AVX512]] Run append_groups(std::uint64_t max_count, std::uint64_t first_sequence,
+                                       std::uint64_t instrument_count, GetUpdate get_update) noexcept {
     using Keys [[gnu::vector_size(32), gnu::may_alias, gnu::aligned(4)]] = std::uint32_t;
     constexpr std::uint8_t kSequenceLane = 1U << offsetof(Record, sequence) / 8;
     constexpr std::uint8_t kOriginLane = 1U << offsetof(Record, origin_time_ns) / 8;
@@ -185,8 +212,9 @@ class RingWriter : public RingView {
       std::uint64_t* const words = get_index_words(position);
       const std::uint64_t laps = get_index_laps(position);
       for (std::size_t index = 0; index < kKeysPerIndexLine / 4; ++index) {
-        const WordPair entries = read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps;
-        stream_shared_vector(words + 2 * index, toggle_index_parity(entries));
+        WordPair entries = read_unaligned<WordPair>(keys, index * sizeof(WordPair)) | laps;
+        toggle_index_parity<kPortableWidth>(entries);
+        stream_shared_vector(words + 2 * index, entries);
       }
     }
   }

@@ -95,6 +95,36 @@ class alignas(64) Slot {
                : SlotStatus::kOverwritten;
   }
 
+  // True if read() would find LineQuad::kSize valid slots, none of whose words has its top bit. Otherwise `records` is
+  // garbage, and so is the last word of each line in any case.
+  //
+  // The last slot's version stands for both version loads of each slot. The first load follows the fence before this
+  // lap, and that of a prepare_rewrite in the group. After a word of lap L + 2, every version has changed.
+  [[nodiscard]] static bool read_quad(const Slot* slots, std::uint64_t position, const Lap& lap,
+                                      RecordLine* records) noexcept {
+    const std::uint64_t& last_version = slots[LineQuad::kSize - 1].words_[kVersionIndex];
+    const std::uint64_t version = begin_read(last_version);
+    if ((version & ~kChecksumMask) != lap.base_version) return false;
+    LineQuad quad;
+    quad.visit_indexes([&](std::size_t index) {
+      LineQuad::Line& line = quad.lines[index];
+      line.visit_indexes(
+          [&](std::size_t half) { load_shared_vector(&slots[index].words_[half * kAvx2Width], line.vectors[half]); });
+      line = line ^ make_line<kAvx2Width>(lap.tag, 0);
+      line.store<kWordsPerLine>(&records[index]);
+    });
+    if (!validate_read(last_version, version) || quad.has_top_bit()) return false;
+    WordQuad errors;
+    WordQuad versions;
+    quad.get_last_words(errors);
+    compute_versions(position, lap, quad, versions);
+    errors ^= versions;
+    const WordPair merged = WordPair{errors[0], errors[1]} | WordPair{errors[2], errors[3]};
+    const std::uint64_t error_bits = merged[0] | merged[1];
+    if ((error_bits & ~kChecksumMask) != 0) return false;
+    return is_checksum_equal(error_bits, 0);
+  }
+
 #if defined(FURLONG_HAS_LINE_GROUPS)
   // write() for kGroupSize slots. No word of `records` has its top bit.
   [[FURLONG_AVX512]] static void write_group(Slot* slots, std::uint64_t position, const Lap& lap,
@@ -108,11 +138,7 @@ class alignas(64) Slot {
     }
   }
 
-  // True if read() would find kGroupSize valid slots, none of whose words has its top bit. Otherwise `records` is
-  // garbage, and so is the last word of each line in any case.
-  //
-  // The last slot's version stands for both version loads of each slot. The first load follows the fence before this
-  // lap, and that of a prepare_rewrite in the group. After a word of lap L + 2, every version has changed.
+  // read_quad() for kGroupSize slots.
   [[nodiscard, FURLONG_AVX512]] static bool read_group(const Slot* slots, std::uint64_t position, const Lap& lap,
                                                        LineGroup& records) noexcept {
     const std::uint64_t& last_version = slots[kGroupSize - 1].words_[kVersionIndex];
@@ -136,6 +162,14 @@ class alignas(64) Slot {
   static constexpr std::uint64_t kTopBitsMask = 0x7F;
   static constexpr std::uint64_t kTopBit = std::uint64_t{1} << 63U;
   static constexpr std::array<std::uint64_t, kWordsPerLine> kRotations{19, 38, 57, 12, 31, 50, 5, 24};
+
+  // For records without a top bit, from `position` on.
+  static void compute_versions(std::uint64_t position, const Lap& lap, const LineQuad& records,
+                               WordQuad& versions) noexcept {
+    records.fold_rotated<kRotations[0]>(versions);
+    versions = (((WordQuad{0, 1, 2, 3} + position) ^ versions) + 1) * kChecksumMultiplier;
+    versions = (versions >> kLapShift & kChecksumMask) | lap.base_version;
+  }
 
 #if defined(FURLONG_HAS_LINE_GROUPS)
   static constexpr std::uint8_t kVersionLane = 1U << kVersionIndex;

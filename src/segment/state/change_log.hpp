@@ -13,6 +13,8 @@ struct ChangeLog {
   // A change of the first cache line logs only that, and the replacement of a value only the version and the checksum.
   TableEntry entry;
   alignas(32) std::array<std::uint64_t, 4> value;  // The last replaced quote, trade and volume, or user value.
+  // The last change of a book replaced these elements of its row. TableRows::book_log has their previous values.
+  std::uint64_t book_mask;
 };
 
 }  // namespace furlong

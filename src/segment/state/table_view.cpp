@@ -25,8 +25,9 @@ void load_state(const std::uint64_t* source, InstrumentState& state) noexcept {
 
 }  // namespace
 
-bool TableView::read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept {
-  const TableEntry& entry = rows_.get_entry(instrument_id);
+bool TableView::read_entry(std::uint32_t instrument_id, InstrumentState& state,
+                           detail::BookRowBuffer& book) const noexcept {
+  TableEntry& entry = rows_.get_entry(instrument_id);
   const auto* const words = reinterpret_cast<const std::uint64_t*>(&entry);
   for (int attempt = 0; attempt < kMaxReadAttempts; ++attempt) {
     const std::uint64_t version = begin_read(entry.state.sequence);
@@ -39,6 +40,11 @@ bool TableView::read_entry(std::uint32_t instrument_id, InstrumentState& state) 
     detail::visit_user_kinds(rows_.get_stored_kinds(state), [&](std::uint32_t kind_index) {
       value_terms ^= rows_.fold_value(peek_payload(rows_.get_value(instrument_id, kind_index)), kind_index);
     });
+    if (state.book_depth != 0) {
+      const std::span<const BookLevel> shared_book = rows_.get_book(entry, state.book_depth);
+      for (std::size_t index = 0; index < shared_book.size(); ++index) load_payload(shared_book[index], book[index]);
+      value_terms ^= rows_.fold_book(std::span(book).first(shared_book.size()));
+    }
     const std::uint64_t stored_checksum = load_shared(entry.checksum, std::memory_order_relaxed);
     if (version != kWriteInProgress && validate_read(entry.state.sequence, version))
       return is_checksum_equal(stored_checksum, checksum ^ value_terms);
@@ -50,7 +56,10 @@ bool TableView::read_entry(std::uint32_t instrument_id, InstrumentState& state) 
 std::optional<std::uint32_t> TableView::find_unreadable_entry(std::uint64_t first_id,
                                                               std::uint64_t end_id) const noexcept {
   InstrumentState state;
-  for (std::uint64_t index = first_id; index < std::min<std::uint64_t>(end_id, rows_.row_count); ++index) {
+  constexpr std::uint64_t kPrefetchDistance = 48;  // More than a page, which also hides the TLB miss.
+  end_id = std::min<std::uint64_t>(end_id, rows_.row_count);
+  for (std::uint64_t index = first_id; index < end_id; ++index) {
+    if (index + kPrefetchDistance < end_id) prefetch_entry(static_cast<std::uint32_t>(index + kPrefetchDistance));
     if (!read_entry(static_cast<std::uint32_t>(index), state)) return index;
   }
   return std::nullopt;

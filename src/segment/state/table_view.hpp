@@ -24,9 +24,15 @@ class TableView {
   TableView() = default;
   explicit TableView(const TableRows& rows) noexcept : rows_(rows) {}
 
-  // False if the entry or its user values are damaged, or if the writer stayed inside the entry for the whole bounded
-  // wait.
-  [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept;
+  // False if the entry, its user values or its book are damaged, or if the writer stayed inside the entry for the whole
+  // bounded wait.
+  [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state) const noexcept {
+    detail::BookRowBuffer book;
+    return read_entry(instrument_id, state, book);
+  }
+  // The same, with the book row of that state.
+  [[nodiscard]] bool read_entry(std::uint32_t instrument_id, InstrumentState& state,
+                                detail::BookRowBuffer& book) const noexcept;
   // For a sink's on_entry. A value can be torn or newer than `entry`, but only through a record of the replay, so the
   // sink must apply every user update that on_update gets, whatever its sequence.
   void copy_user_values(std::uint32_t instrument_id, const InstrumentState& entry, detail::UserValueTable& table,

@@ -3,10 +3,13 @@
 #include <algorithm>
 #include <cstring>
 
+#include "segment/state/book_side.hpp"
+
 namespace furlong {
 namespace {
 
 constexpr std::uint32_t kMaxPrefaultedCount = 65'536;
+constexpr std::uint32_t kMaxPrefaultedSize = 40U << 20U;  // A backtest's rows have room for every kind and level.
 constexpr std::size_t kSequenceIndex = (offsetof(TableEntry, state) + offsetof(InstrumentState, sequence)) / 8;
 constexpr std::size_t kQuoteOffset = offsetof(TableEntry, state) + offsetof(InstrumentState, quote);
 constexpr std::size_t kTradeOffset = offsetof(TableEntry, state) + offsetof(InstrumentState, last_trade);
@@ -29,6 +32,8 @@ void log_entry(ChangeLog& log, const TableEntry& entry, std::size_t size = sizeo
     store_shared_quad(&get_field(log.entry, offset), words);
   }
 }
+
+enum class BookMethod { kNoBooks, kLoops, kAvx512 };
 
 // One change of a row, in both copies. The log needs no ordering: a successor verifies it by the checksum.
 class RowChange {
@@ -58,6 +63,22 @@ class RowChange {
     std::memcpy(&get_field(entry_, offset), &value, sizeof(value));
   }
 
+  // For a level update that changes no flag of the entry.
+  template <BookMethod Method>
+  void change_level(const Record& record, const TableRows& rows) noexcept {
+    SharedStore{}(log_.entry.state.sequence, entry_.state.sequence);
+    SharedStore{}(log_.entry.checksum, entry_.checksum);
+#if defined(FURLONG_HAS_LINE_GROUPS)
+    if constexpr (Method == BookMethod::kAvx512) {
+      if (const std::span<BookLevel> book = rows.get_book(entry_); !book.empty()) [[likely]]
+        return change_side(record, rows, book);
+    }
+#endif
+    begin(record.sequence);
+    checksum_ ^= change_book(record.update, rows);
+    end(record.sequence);
+  }
+
   // For any update. `rows` gives the row's layout.
   void apply_update(const Record& record, detail::FeedGapMark feed_gap, const TableRows& rows) noexcept {
     InstrumentState& state = entry_.state;
@@ -69,6 +90,7 @@ class RowChange {
     log_entry(log_, entry_,
               state.is_defined == 0 || changes_second_line(record.update.kind) ? sizeof(entry_) : kLineSize);
     const std::uint32_t previous_kinds = rows.get_stored_kinds(state);
+    const std::uint8_t previous_depth = state.book_depth;
     begin(record.sequence);
     detail::apply_fields(state, record.update, detail::get_valid_fields(state, feed_gap), feed_gap,
                          [this](auto& field, const auto& value) { store_field(field, value); });
@@ -80,6 +102,9 @@ class RowChange {
       if (has_value) store_value(rows.get_value_offset(kind_index), value);
       toggle_values(rows.get_stored_kinds(state) & kind_bit, rows);
     }
+    if (state.book_depth != previous_depth) [[unlikely]]
+      checksum_ ^= rows.fold_book(rows.get_book(entry_, previous_depth)) ^ rows.fold_book(rows.get_book(entry_));
+    if (is_book_kind(record.update.kind)) checksum_ ^= change_book(record.update, rows);
     end(record.sequence);
   }
 
@@ -112,6 +137,49 @@ class RowChange {
     std::memcpy(&get_field(entry_, offset), &value, sizeof(value));
     store_shared_quad(&get_field(shared_entry_, offset), value);
   }
+  // Returns the change of the checksum.
+  [[nodiscard]] std::uint64_t change_book(const Update& update, const TableRows& rows) noexcept {
+    const std::span<BookLevel> book = rows.get_book(entry_);
+    if (book.empty()) return 0;
+    BookLevel* const shared_book = rows.get_book(shared_entry_, 0).data();
+    BookLevel* const book_log = rows.book_log;
+    std::uint64_t& logged_mask = log_.book_mask;
+    std::uint64_t mask = 0;
+    std::uint64_t terms = 0;
+    detail::apply_book_update(book, update, [&](BookLevel& level, const BookLevel& value) {
+      const auto index = static_cast<std::size_t>(&level - book.data());
+      terms ^= get_checksum_term(fold_words(level) ^ fold_words(value), 2 * index);
+      SharedStore{}(book_log[index], level);
+      SharedStore{}(logged_mask, mask |= std::uint64_t{1} << index);
+      SharedStore{}(shared_book[index], value);
+      level = value;
+    });
+    return get_checksum_term(terms, rows.get_book_offset() / 8);
+  }
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  // The rest of change_level. It logs and rewrites the header and the whole side.
+  void change_side(const Record& record, const TableRows& rows, std::span<BookLevel> book) noexcept {
+    BookLevel* const shared_book = rows.get_book(shared_entry_, 0).data();
+    const std::size_t depth = book.size() / 2;
+    const std::size_t side_index = get_side_index(depth, record.update.kind);
+    const BookLevel previous_header = book[0];
+    const BookLevel header = detail::make_book_header(previous_header, record.update);
+    std::uint64_t terms = fold_words(previous_header) ^ fold_words(header);
+    SharedStore{}(rows.book_log[0], previous_header);
+    SharedStore{}(log_.book_mask, ((std::uint64_t{1} << depth) - 1) << side_index | 1U);
+    visit_book_side(book.subspan(side_index, depth), [&](auto& side) {
+      side.store_levels(rows.book_log + side_index);
+      terms ^= get_checksum_term(side.apply_update(record.update), 2 * side_index);
+      begin(record.sequence);
+      side.store_levels(shared_book + side_index);
+      side.store_levels(book.data() + side_index);
+    });
+    SharedStore{}(shared_book[0], header);
+    book[0] = header;
+    checksum_ ^= get_checksum_term(terms, rows.get_book_offset() / 8);
+    end(record.sequence);
+  }
+#endif
   // Adds the values of user_kinds to the checksum, or removes them.
   void toggle_values(std::uint32_t user_kinds, const TableRows& rows) noexcept {
     detail::visit_user_kinds(user_kinds, [&](std::uint32_t kind_index) {
@@ -125,15 +193,32 @@ class RowChange {
   std::uint64_t checksum_ = 0;
 };
 
-// Applies the leading records that replace a valid quote, trade or user value, or repeat a valid symbol, and so
-// change no flag of their entry. Returns their number. For those, it is a faster form of apply_fields.
+// It takes any update. For another kind it prefetches row 0, since a branch on the kind is unpredictable.
+[[gnu::always_inline]] inline void prefetch_books(const Update& update, const TableRows& rows,
+                                                  std::byte* shared_bytes) noexcept {
+  const std::size_t row_index = update.instrument_id & -static_cast<std::size_t>(is_book_kind(update.kind));
+  const auto address = reinterpret_cast<std::uintptr_t>(rows.bytes);
+  const std::uintptr_t shared_distance = reinterpret_cast<std::uintptr_t>(shared_bytes) - address;
+  detail::prefetch_book_side(
+      address + row_index * rows.row_size + rows.get_book_offset(), rows.book_depth, update.kind,
+      [=](const void* line) {
+        prefetch_for_write(line);
+        prefetch_for_write(reinterpret_cast<const void*>(reinterpret_cast<std::uintptr_t>(line) + shared_distance));
+      });
+}
+
+// Applies the leading records that replace a valid quote, trade or user value, change a level, or repeat a valid
+// symbol, and so change no flag of their entry. Returns their number. For those, it is a faster form of apply_fields.
+template <BookMethod Method>
 std::size_t replace_values(std::span<const RecordLine> records, const RecordLine* later_record, const TableRows rows,
                            std::byte* shared_bytes, ChangeLog& log, const detail::FeedGapMark feed_gap) noexcept {
+  constexpr bool kHasBooks = Method != BookMethod::kNoBooks;
   const TableWriter::Prefetcher prefetcher{reinterpret_cast<std::uintptr_t>(rows.bytes),
                                            reinterpret_cast<std::uintptr_t>(shared_bytes), rows.row_size};
   const RecordLine* record = records.data();
   for (const RecordLine* const end = record + records.size(); record != end; ++record, ++later_record) {
     prefetcher.prefetch_row(later_record->update.instrument_id, later_record->update.kind);
+    if constexpr (kHasBooks) prefetch_books(later_record->update, rows, shared_bytes);
     const Update& update = record->update;
     if (update.instrument_id >= rows.row_count) [[unlikely]]
       break;
@@ -158,6 +243,8 @@ std::size_t replace_values(std::span<const RecordLine> records, const RecordLine
       const WordQuad volumes = WordQuad{} + volume;
       value = __builtin_shufflevector(value, volumes, 1, 2, 0, 7);
       change.replace_value(kTradeOffset, value, record->sequence);
+    } else if (kHasBooks && is_level_kind(update.kind)) {
+      change.change_level<Method>(*record, rows);
     } else if (update.kind == UpdateKind::kDefinition) {
       if (!state.has_valid(kDefinitionValid) || state.symbol != update.symbol || moves_symbol(update)) break;
       std::memcpy(&value, &get_field(entry, kQuoteOffset), sizeof(value));  // Only the sequence changes.
@@ -173,6 +260,28 @@ std::size_t replace_values(std::span<const RecordLine> records, const RecordLine
   return record - records.data();
 }
 
+template <BookMethod Method>
+using BookMethodConstant = std::integral_constant<BookMethod, Method>;
+
+#if defined(FURLONG_HAS_LINE_GROUPS)
+template <typename Function>
+[[FURLONG_AVX512, gnu::flatten]] std::size_t call_with_avx512(Function& function) noexcept {
+  return function(BookMethodConstant<BookMethod::kAvx512>{});
+}
+#endif
+
+// Calls function(BookMethodConstant), which is inlined and compiled for the instruction set of that method.
+template <typename Function>
+std::size_t call_with_book_method(std::uint32_t book_depth, Function function) noexcept {
+#if defined(FURLONG_HAS_LINE_GROUPS)
+  if (book_depth != 0 && can_use_line_groups()) return call_with_avx512(function);
+#endif
+  return call_with_widest_vectors([&](auto /*width*/) {
+    return book_depth == 0 ? function(BookMethodConstant<BookMethod::kNoBooks>{})
+                           : function(BookMethodConstant<BookMethod::kLoops>{});
+  });
+}
+
 }  // namespace
 
 TableWriter::TableWriter(const TableRows& shared_rows, ChangeLog* log)
@@ -180,7 +289,7 @@ TableWriter::TableWriter(const TableRows& shared_rows, ChangeLog* log)
   lines_.reserve(std::size_t{shared_rows.row_count} * shared_rows.row_size / sizeof(Line));
   rows_.row_count = 0;
   // Takes the page faults now, and not during the definitions that open a session.
-  grow_rows(std::min(shared_rows.row_count, kMaxPrefaultedCount));
+  grow_rows(std::min({shared_rows.row_count, kMaxPrefaultedCount, kMaxPrefaultedSize / shared_rows.row_size}));
   rows_.bytes = reinterpret_cast<std::byte*>(lines_.data());
 }
 
@@ -195,11 +304,11 @@ void TableWriter::apply_records(std::span<const RecordLine> records,
                                 std::span<const RecordLine> later_records) noexcept {
   position_ += records.size();
   while (true) {
-    records = records.subspan(call_with_widest_vectors([&](auto /*width*/) {
+    records = records.subspan(call_with_book_method(rows_.book_depth, [&](auto method) {
       TableRows rows = rows_;
       rows.row_count = instrument_count_;
-      return replace_values(records, later_records.last(records.size()).data(), rows, shared_rows_.bytes, *log_,
-                            feed_gap_);
+      const RecordLine* const later_record = later_records.last(records.size()).data();
+      return replace_values<method>(records, later_record, rows, shared_rows_.bytes, *log_, feed_gap_);
     }));
     if (records.empty()) return;
     if (const Record& record = records.front(); prepare_entry(record)) {
@@ -236,10 +345,10 @@ std::uint64_t TableWriter::compute_checksum(std::uint32_t instrument_id) const n
   detail::visit_user_kinds(rows_.get_stored_kinds(entry.state), [&](std::uint32_t kind_index) {
     checksum ^= rows_.fold_value(rows_.get_value(instrument_id, kind_index), kind_index);
   });
-  return checksum;
+  return checksum ^ rows_.fold_book(get_book(instrument_id));
 }
 
-// In the private copy, whose user values must be set already.
+// In the private copy, whose user values and book must be set already.
 void TableWriter::set_state(std::uint32_t instrument_id, const InstrumentState& state) noexcept {
   TableEntry& entry = rows_.get_entry(instrument_id);
   entry = TableEntry{.state = state};
@@ -258,6 +367,10 @@ void TableWriter::store_row(std::uint32_t instrument_id, std::uint64_t version) 
   detail::visit_user_kinds(rows_.get_stored_kinds(entry.state), [&](std::uint32_t kind_index) {
     SharedStore{}(shared_rows_.get_value(instrument_id, kind_index), rows_.get_value(instrument_id, kind_index));
   });
+  const std::span<const BookLevel> book = get_book(instrument_id);
+  const std::span<BookLevel> shared_book =
+      rows_.get_book(shared_rows_.get_entry(instrument_id), entry.state.book_depth);
+  for (std::size_t index = 0; index < book.size(); ++index) SharedStore{}(shared_book[index], book[index]);
   SharedStore{}(shared_rows_.get_entry(instrument_id), entry);
 }
 
@@ -276,6 +389,8 @@ void TableWriter::store_entries(std::span<const InstrumentState> entries, std::u
     detail::visit_user_kinds(rows_.get_stored_kinds(state), [&](std::uint32_t kind_index) {
       rows_.get_value(instrument_id, kind_index) = user_values.get_value(instrument_id, kind_index);
     });
+    if (const std::span book = rows_.get_book(rows_.get_entry(instrument_id), state.book_depth); !book.empty())
+      std::ranges::copy(user_values.get_books().get_row(instrument_id, state.book_depth), book.begin());
     set_state(instrument_id, state);
     store_row(instrument_id, state.sequence);
   }
@@ -320,14 +435,28 @@ bool TableWriter::undo_change(std::uint32_t instrument_id) noexcept {
     }
     return false;
   };
+  const auto restore_book = [&] {
+    const std::span<BookLevel> book = rows_.get_book(entry, rows_.book_depth);
+    detail::BookRowBuffer levels;
+    std::copy_n(rows_.book_log, book.size(), levels.begin());
+    const auto swap_levels = [&] {
+      for (std::size_t index = 0; index < book.size(); ++index) {
+        if ((log_->book_mask >> index & 1U) != 0) std::swap(book[index], levels[index]);
+      }
+    };
+    swap_levels();
+    if (is_intact()) return true;
+    swap_levels();
+    return false;
+  };
   const TableEntry& logged = log_->entry;
   if (logged.state.sequence == kWriteInProgress) return false;
   entry.state.sequence = logged.state.sequence;
   entry.checksum = logged.checksum;
-  if (restore_value(kQuoteOffset) || restore_value(kTradeOffset) || restore_user_value()) return true;
+  if (restore_value(kQuoteOffset) || restore_value(kTradeOffset) || restore_user_value() || restore_book()) return true;
   for (const std::size_t size : {kLineSize, sizeof(entry)}) {
     std::memcpy(static_cast<void*>(&entry), &logged, size);
-    if (is_intact() || restore_user_value()) return true;
+    if (is_intact() || restore_user_value() || restore_book()) return true;
   }
   return false;
 }
@@ -354,6 +483,8 @@ std::uint64_t TableWriter::repair_entries() noexcept {
     detail::visit_user_kinds(rows_.get_stored_kinds(entry.state), [&](std::uint32_t kind_index) {
       is_intact &= shared_rows_.get_value(instrument_id, kind_index) == rows_.get_value(instrument_id, kind_index);
     });
+    is_intact &= std::ranges::equal(get_book(instrument_id),
+                                    rows_.get_book(shared_rows_.get_entry(instrument_id), entry.state.book_depth));
     if (is_intact) continue;
     log_entry(*log_, entry);
     rewrite_row(instrument_id);

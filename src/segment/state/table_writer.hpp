@@ -20,13 +20,17 @@ namespace furlong {
 // - The first get_instrument_count() rows are the result of the records below get_position(), in both copies.
 // - A change of a shared row logs what it overwrites, and then stores it under the entry's seqlock. So a dead writer
 //   leaves at most one torn row, which the log restores. Rows that are new or replaced are the caller's to guard.
-// The cost of a record depends on neither user_kind_count nor the rest of its row.
+// The cost of a record depends on neither user_kind_count nor the rest of its row, but for a side of its book.
 class TableWriter {
  public:
   // `shared_rows` has this build's entry_size.
   TableWriter(const TableRows& shared_rows, ChangeLog* log);
 
   [[nodiscard]] std::uint64_t get_position() const noexcept { return position_; }
+  // Of the private copy, with its unused rows. It never moves.
+  [[nodiscard]] std::span<std::byte> get_private_memory() noexcept {
+    return {rows_.bytes, lines_.capacity() * sizeof(Line)};
+  }
   [[nodiscard]] std::uint64_t get_instrument_count() const noexcept { return instrument_count_; }
   [[nodiscard]] detail::FeedGapMark get_feed_gap() const noexcept { return feed_gap_; }
   // Empty for an id that was never written.
@@ -38,6 +42,11 @@ class TableWriter {
   [[nodiscard]] UserValue get_user_value(std::uint32_t instrument_id, std::uint32_t kind_index) const noexcept {
     const bool exists = instrument_id < rows_.row_count && kind_index < rows_.user_kind_count;
     return exists ? rows_.get_value(instrument_id, kind_index) : UserValue{};
+  }
+
+  // Empty without a book.
+  [[nodiscard]] std::span<const BookLevel> get_book(std::uint32_t instrument_id) const noexcept {
+    return instrument_id < rows_.row_count ? rows_.get_book(rows_.get_entry(instrument_id)) : std::span<BookLevel>();
   }
 
   // A value, so that it stays in registers. It takes any instrument_id.

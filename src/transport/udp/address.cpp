@@ -11,6 +11,7 @@
 #include <filesystem>
 #include <fstream>
 #include <memory>
+#include <set>
 #include <sstream>
 #include <system_error>
 #include <tuple>
@@ -79,6 +80,16 @@ std::optional<NetworkInterface> find_interface(std::uint32_t address) {
   }
   if (best_entry == nullptr) return std::nullopt;
   return describe_interface(*best_entry, address);
+}
+
+std::vector<std::uint32_t> list_local_addresses() {
+  const auto entries = list_addresses();
+  std::set<std::uint32_t> addresses;
+  for (const ifaddrs* entry = entries.get(); entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET)
+      addresses.insert(get_ipv4_address(entry->ifa_addr));
+  }
+  return {addresses.begin(), addresses.end()};
 }
 
 std::optional<std::uint32_t> find_interface_address(const std::string& name) {

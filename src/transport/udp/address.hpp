@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "transport/transport.hpp"
 
@@ -37,6 +38,9 @@ struct NetworkInterface {
 // The interface that has `address`, if this machine has it. A loopback interface has every address of its subnet.
 // Of several, it prefers one that is not loopback, then one that can multicast, then one with a carrier.
 [[nodiscard]] std::optional<NetworkInterface> find_interface(std::uint32_t address);
+
+// Those of all interfaces, in ascending order.
+[[nodiscard]] std::vector<std::uint32_t> list_local_addresses();
 
 // The first IPv4 address of the interface with this name or alternative name, if it has one.
 [[nodiscard]] std::optional<std::uint32_t> find_interface_address(const std::string& name);

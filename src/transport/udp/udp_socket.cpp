@@ -46,6 +46,8 @@ struct UdpSocket::ReceiveBuffers {
   PerBatch<iovec> vectors{};
   PerBatch<sockaddr_in> sources{};
   PerBatch<ControlBuffer> controls{};
+  PerBatch<ReceivedBatch> batches;
+  unsigned message_limit = 1;  // Of the next receive call.
   alignas(64) PerBatch<std::array<std::byte, kReceiveBufferSize>> payloads;
 };
 
@@ -54,9 +56,13 @@ UdpSocket::UdpSocket(SocketOptions options)
       descriptor_(create_udp_socket()),
       binding_(descriptor_.get(), options_),
       send_queues_(descriptor_.get()),
-      buffers_(std::make_unique<ReceiveBuffers>()) {
+      buffers_(make_receive_buffers()) {}
+
+std::shared_ptr<UdpSocket::ReceiveBuffers> UdpSocket::make_receive_buffers() const {
+  auto buffers = std::make_shared<ReceiveBuffers>();
   // A socket for bulk data would otherwise take its page faults during its first backlog.
-  if (options_.receive_buffer_bytes != 0) std::memset(buffers_->payloads.data(), 0, sizeof buffers_->payloads);
+  if (options_.receive_buffer_bytes != 0) std::memset(buffers->payloads.data(), 0, sizeof buffers->payloads);
+  return buffers;
 }
 
 UdpSocket::~UdpSocket() = default;
@@ -115,8 +121,8 @@ bool UdpSocket::has_spare_receive_buffer() const noexcept {
          sizes[SK_MEMINFO_RMEM_ALLOC] < sizes[SK_MEMINFO_RCVBUF] / 2;
 }
 
-bool UdpSocket::receive_messages(unsigned message_limit, std::size_t& message_count) noexcept {
-  mmsghdr* messages = &buffers_->messages[message_count];
+bool UdpSocket::receive_messages(ReceiveBuffers& buffers, unsigned message_limit, std::size_t& message_count) noexcept {
+  mmsghdr* messages = &buffers.messages[message_count];
   int result = 0;
   if (message_limit > 1) {
     result = recvmmsg(descriptor_.get(), messages, message_limit, 0, nullptr);
@@ -129,31 +135,33 @@ bool UdpSocket::receive_messages(unsigned message_limit, std::size_t& message_co
   return result < 0 ? errno == EAGAIN : static_cast<unsigned>(result) < message_limit;
 }
 
-ReceiveResult UdpSocket::receive() noexcept {
+ReceiveResult UdpSocket::receive(ReceiveBuffers& buffers) noexcept {
   std::size_t message_count = 0;
   // An accelerator reports an empty queue whenever another thread holds its lock, so a second call must agree
   // (journal/socket-accelerators.md).
-  const bool is_drained = receive_messages(message_limit_, message_count) &&
-                          (offloads_.has_kernel_queue || receive_messages(1, message_count));
+  const bool is_drained = receive_messages(buffers, buffers.message_limit, message_count) &&
+                          (offloads_.has_kernel_queue || receive_messages(buffers, 1, message_count));
 
   std::size_t batch_count = 0;
   unsigned largest_size = 1;
   for (std::size_t index = 0; index < message_count; ++index) {
-    const mmsghdr& message = buffers_->messages[index];
+    const mmsghdr& message = buffers.messages[index];
     const std::size_t datagram_size = get_datagram_size(message);
-    const Endpoint source = to_endpoint(buffers_->sources[index]);
+    const Endpoint source = to_endpoint(buffers.sources[index]);
     if (datagram_size == 0 || (message.msg_hdr.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0) {
       statistics_->datagrams_discarded.add();
     } else if (!options_.is_own_source_blocked || source.address != options_.host_address ||
                !is_multicast_address(options_.local_endpoint.address)) {
-      batches_[batch_count++] = {{std::span(buffers_->payloads[index]).first(message.msg_len), datagram_size}, source};
+      buffers.batches[batch_count++] = {{std::span(buffers.payloads[index]).first(message.msg_len), datagram_size},
+                                        source};
     }
     largest_size = std::max(largest_size, message.msg_len);
-    buffers_->reset_message(index);
+    buffers.reset_message(index);
   }
   // The first arrival at an empty queue returns at once, without the kernel's failed attempt to read a second.
-  message_limit_ = is_drained ? 1 : std::clamp<unsigned>(kTargetReceiveSize / largest_size, 2, kMaxBatchesPerReceive);
-  return {std::span(batches_).first(batch_count), is_drained};
+  buffers.message_limit =
+      is_drained ? 1 : std::clamp<unsigned>(kTargetReceiveSize / largest_size, 2, kMaxBatchesPerReceive);
+  return {std::span(buffers.batches).first(batch_count), is_drained};
 }
 
 }  // namespace furlong

@@ -35,6 +35,7 @@ struct SocketStatistics {
 class UdpSocket final : public DatagramSink {
  public:
   static constexpr std::size_t kMaxBatchesPerReceive = 16;
+  struct ReceiveBuffers;
 
   // Throws std::runtime_error, with the offending values and the remedy. Logs a warning for a clamped buffer.
   explicit UdpSocket(SocketOptions options);
@@ -44,7 +45,10 @@ class UdpSocket final : public DatagramSink {
 
   // `batch` may exceed the limits of one UDP_SEGMENT send.
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
-  [[nodiscard]] ReceiveResult receive() noexcept;
+  [[nodiscard]] ReceiveResult receive() noexcept { return receive(*buffers_); }
+  // With buffers of its own, a second thread may receive at the same time. Each datagram goes to one of the two.
+  [[nodiscard]] ReceiveResult receive(ReceiveBuffers& buffers) noexcept;
+  [[nodiscard]] std::shared_ptr<ReceiveBuffers> make_receive_buffers() const;
   // Whether waiting datagrams are known to take less than half of the receive buffer. It costs a system call.
   [[nodiscard]] bool has_spare_receive_buffer() const noexcept;
 
@@ -58,11 +62,10 @@ class UdpSocket final : public DatagramSink {
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return *statistics_; }
 
  private:
-  struct ReceiveBuffers;
-
   [[nodiscard]] SendResult send_once(const Endpoint& destination, const DatagramBatch& batch) noexcept;
-  // Appends up to message_limit messages to the message_count in buffers_. Returns whether the queue had fewer.
-  [[nodiscard]] bool receive_messages(unsigned message_limit, std::size_t& message_count) noexcept;
+  // Appends up to message_limit messages to the message_count in `buffers`. Returns whether the queue had fewer.
+  [[nodiscard]] bool receive_messages(ReceiveBuffers& buffers, unsigned message_limit,
+                                      std::size_t& message_count) noexcept;
 
   SocketOptions options_;
   FileDescriptor descriptor_;
@@ -70,10 +73,8 @@ class UdpSocket final : public DatagramSink {
   SendQueues send_queues_;
   Offloads offloads_ = get_offloads();
   unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
-  unsigned message_limit_ = 1;           // Of the next receive call.
   std::shared_ptr<SocketStatistics> statistics_ = std::make_shared<SocketStatistics>();
-  std::unique_ptr<ReceiveBuffers> buffers_;
-  std::array<ReceivedBatch, kMaxBatchesPerReceive> batches_;
+  std::shared_ptr<ReceiveBuffers> buffers_;
 };
 
 }  // namespace furlong

@@ -34,6 +34,12 @@ void UdpTransport::start_membership_thread() {
   });
 }
 
+UdpSocket& UdpTransport::redirect_channel(Channel channel, DatagramQueue& queue) noexcept {
+  redirected_channel_ = channel;
+  queue_ = &queue;
+  return *find_socket(channel);
+}
+
 UdpSocket* UdpTransport::find_socket(Channel channel) const noexcept {
   const auto index = static_cast<std::size_t>(channel);
   return index < sockets_.size() ? sockets_[index].get() : nullptr;
@@ -45,19 +51,21 @@ std::size_t UdpTransport::send(const Endpoint& destination, const DatagramBatch&
 }
 
 ReceiveResult UdpTransport::receive(Channel channel) noexcept {
+  if (is_redirected(channel)) return queue_->receive();
   UdpSocket* const socket = find_socket(channel);
   return socket != nullptr ? socket->receive() : ReceiveResult{};
 }
 
 bool UdpTransport::has_spare_receive_buffer(Channel channel) const noexcept {
+  if (is_redirected(channel)) return queue_->is_half_empty();
   const UdpSocket* const socket = find_socket(channel);
   return socket == nullptr || socket->has_spare_receive_buffer();
 }
 
 void UdpTransport::join_groups() noexcept {
   constexpr int kMaxDiscardCallCount = 4096;  // A flood of a unicast port must not stop the thread.
-  for (const auto& socket : std::span(sockets_).subspan(1)) {
-    for (int count = 0; socket && count < kMaxDiscardCallCount && !socket->receive().is_drained;) ++count;
+  for (std::size_t index = 1; index < sockets_.size(); ++index) {
+    for (int count = 0; count < kMaxDiscardCallCount && !receive(static_cast<Channel>(index)).is_drained;) ++count;
   }
   request_membership(Membership::kJoined);
 }

@@ -8,6 +8,7 @@
 
 #include <poll.h>
 
+#include "transport/datagram_queue.hpp"
 #include "transport/udp/udp_socket.hpp"
 
 namespace furlong {
@@ -31,6 +32,9 @@ class UdpTransport final : public Transport {
   // Moves the system calls of join_groups and leave_groups to a thread of their own. They take the kernel's RTNL lock,
   // which any change to the machine's network configuration can hold for milliseconds.
   void start_membership_thread();
+  // From now on it reads `channel` from `queue`, and another thread must receive from the returned socket into that.
+  // At most one channel, and wait_for_datagram does not cover it.
+  [[nodiscard]] UdpSocket& redirect_channel(Channel channel, DatagramQueue& queue) noexcept;
   // InterfaceBinding::follow_interface for each socket.
   void follow_interfaces() noexcept;
   // Sets the sources of each source-specific group to get_sources(group). Any thread may call it.
@@ -49,11 +53,16 @@ class UdpTransport final : public Transport {
   enum class Membership : std::uint8_t { kJoined, kLeft, kClosed };
 
   [[nodiscard]] UdpSocket* find_socket(Channel channel) const noexcept;
+  [[nodiscard]] bool is_redirected(Channel channel) const noexcept {
+    return queue_ != nullptr && channel == redirected_channel_;
+  }
   void request_membership(Membership membership) noexcept;
   void apply_membership(Membership membership) noexcept;
 
   std::vector<std::unique_ptr<UdpSocket>> sockets_;
   std::vector<GroupRoute> routes_;
+  Channel redirected_channel_ = Channel::kControl;
+  DatagramQueue* queue_ = nullptr;  // Of that channel.
   std::vector<pollfd> poll_requests_;
   std::atomic<Membership> requested_membership_{Membership::kJoined};
   std::jthread membership_thread_;

@@ -32,7 +32,7 @@ std::uint8_t find_common_divisor(Values values) noexcept {
   return used_bits == 0 ? 0 : 16 * five_count + std::min<unsigned>(std::countr_zero(used_bits), kMaxDivisorExponent);
 }
 
-// Above every field's limit, but for a chance of 2^-17, if the divisor does not divide the value.
+// Above every field's limit, except with probability 2^-17, if the divisor does not divide the value.
 unsigned get_unsigned_width(std::uint64_t value, std::uint8_t exponents) noexcept {
   return std::bit_width(std::rotr(value * kInversePowersOfFive[exponents / 16], exponents % 16));
 }
@@ -123,7 +123,7 @@ class FieldFitter {
       const std::uint64_t cost_bits = count * width + misfit_count * kMisfitCostBits;
       if (cost_bits < best.cost_bits) best = {{width, exponents}, cost_bits, misfit_count};
     }
-    // Values that the sample lacks can be larger or finer. Room for them may cost as much as one misfit.
+    // Values that the sample lacks can be larger or finer. Bits for them may cost as much as one misfit.
     const std::uint64_t spare_width = kMisfitCostBits / 4 / (count + 1);
     best.encoding.width =
         static_cast<std::uint8_t>(std::min<std::uint64_t>(best.encoding.width + spare_width, max_width_));

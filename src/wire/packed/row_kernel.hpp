@@ -21,12 +21,15 @@ inline constexpr unsigned kFirstFlagBit = 1;  // Two bits: the flags, XOR kEndOf
 inline constexpr unsigned kPartialStepBit = 3;
 inline constexpr unsigned kNoBidBit = 4;
 inline constexpr unsigned kNoAskBit = 5;
+// A level is a trade with kNoBidBit, and kNoAskBit is its side. If it is a refresh that lacks kEndOfEventFlag, it has
+// kRefreshInEventFlag.
 
 template <std::size_t Width>
 class RowKernel : Lanes<Width> {
   using Base = Lanes<Width>;
   using Vector = typename Base::Vector;
-  using Base::broadcast, Base::get_low_bits, Base::select, Base::test_bit, Base::test_zero;
+  using Base::broadcast, Base::get_low_bits, Base::extract_word, Base::look_up_word, Base::select, Base::select_by_bit,
+      Base::test_bit, Base::test_zero;
 
  public:
   struct Fields {
@@ -60,7 +63,8 @@ class RowKernel : Lanes<Width> {
       origin_offset = (origin_offset | ~test_zero(origin_offset & ~kMaxOriginOffset)) & kMaxOriginOffset;
     }
     const Vector difference = ((header >> 32U) - 1) ^ (kDefaultKindAndFlags - 1);
-    const Vector is_trade = test_bit(difference, 0);
+    const Vector is_level = test_bit(difference, 3);
+    const Vector is_trade = test_bit(difference, 0) | is_level;
     const Vector has_no_bid = test_zero(first_price ^ kAbsentPrice) & ~is_trade;
     const Vector has_no_ask = test_zero(second_price ^ kAbsentPrice) & ~is_trade;
     fields = {
@@ -69,10 +73,11 @@ class RowKernel : Lanes<Width> {
          select(has_no_bid, second_price & ~has_no_ask, first_price),
          (second_price - (first_price & ~is_trade)) & ~(has_no_bid | has_no_ask), sizes & 0xFFFF'FFFFU, sizes >> 32U},
         header & 0xFFFF'FFFFU,
-        (difference & 1U) | (difference >> (8 - kFirstFlagBit) & 3U << kFirstFlagBit) |
+        (difference & 1U) | (is_level & (difference << kNoAskBit | 1U << kNoBidBit | 1U) & 0x31U) |
+            (difference >> (8 - kFirstFlagBit) & 3U << kFirstFlagBit) |
             (difference >> (16 - kPartialStepBit) & 1U << kPartialStepBit) | (has_no_bid & 1U << kNoBidBit) |
             (has_no_ask & 1U << kNoAskBit),
-        difference & ~std::uint64_t{0x1'0301},
+        (difference ^ (get_in_event_bit(difference) & is_level)) & ~std::uint64_t{0x1'0309},
         source_time_ns,
         origin_offset};
   }
@@ -81,7 +86,10 @@ class RowKernel : Lanes<Width> {
   template <RecordType Type>
   static constexpr std::size_t kStride = Type == RecordType::kTimed ? kEncodedTimedRecordSize : kPlainRecordSize;
 
-  // One of a row's three words. Its fields are appended, or taken in the same order.
+  // `difference` is bytes 4 to 7 of an update, less 1, XOR those of the default.
+  static Vector get_in_event_bit(Vector difference) noexcept { return difference << 4U & difference << 3U & 0x1000U; }
+
+  // One of a row's three words.
   struct RowWord {
     Vector bits{};
     Vector width{};
@@ -89,11 +97,6 @@ class RowKernel : Lanes<Width> {
     void append(Vector code, Vector code_width) noexcept {
       bits |= code << width;
       width += code_width;
-    }
-    Vector take(Vector code_width) noexcept {
-      const Vector code = get_low_bits(bits, code_width);
-      bits >>= code_width;
-      return code;
     }
   };
 
@@ -105,10 +108,6 @@ class RowKernel : Lanes<Width> {
   }
   // The bits of `word` that a left shift by `count`, which is below 64, moves out.
   static Vector get_carry(Vector word, Vector count) noexcept { return word >> 1U >> (count ^ 63U); }
-  // The word at bit `count`, which is below 64, of two consecutive words.
-  static Vector extract_word(Vector low, Vector high, Vector count) noexcept {
-    return low >> count | high << 1U << (count ^ 63U);
-  }
 
   static void encode_group(const RowConstants& constants, const Fields& fields, EncodedRows& rows,
                            std::size_t index) noexcept {
@@ -179,64 +178,51 @@ class RowKernel : Lanes<Width> {
          : encode_groups<RecordType::kPlain>)(constants, static_cast<const std::byte*>(records), count, times, rows);
   }
 
-  // What a row's control byte determines.
-  struct RowShape {
-    Vector control;
-    Vector widths[kRowFieldCount];
-    Vector attributes_width;
-    Vector first_width;  // Of the first word.
-    Vector position;     // Of the third word.
-
-    RowShape(const RowConstants& constants, const std::byte* controls) noexcept {
-      std::uint64_t control_bytes = 0;
-      __builtin_memcpy(&control_bytes, controls, Width);
-      control = broadcast(control_bytes) >> Base::get_lane_indexes() * 8;
-#pragma GCC unroll 8
-      for (RowField field = 0; field < kRowFieldCount; ++field) {
-        const auto& [narrow, wide] = get_encodings(constants, field);
-        widths[field] = select_constant(test_bit(control, field), wide.width, narrow.width);
-      }
-      attributes_width = test_bit(control, kAttributesControlBit) & kAttributesWidth;
-      first_width = attributes_width + widths[kOriginField] + widths[kPriceField];
-      position = first_width + widths[kTimeField] + widths[kSpreadField];
-    }
-    [[nodiscard]] Vector get_size(const RowConstants& constants) const noexcept {
-      return select(test_bit(control, kExtendedControlBit), control & ((1U << kExtendedControlBit) - 1),
-                    (position + widths[kBidSizeField] + widths[kAskSizeField] + (constants.id_width + 7)) >> 3U);
-    }
-  };
-
   // Leaves the times as differences.
-  static Fields decode_group(const RowConstants& constants, const RowShape& shape, const std::byte* frame,
+  static Fields decode_group(const DecodingConstants& constants, const std::byte* controls, const std::byte* frame,
                              const std::uint64_t* offsets) noexcept {
+    static constexpr std::uint64_t kAttributesMasks[2] = {0, (1U << kAttributesWidth) - 1};
     Vector words[3], unused;
     Base::load_columns([&](std::size_t lane) { return frame + offsets[lane]; }, words[0], words[1]);
     Base::load_columns([&](std::size_t lane) { return frame + offsets[lane] + 8; }, unused, words[2]);
-    const Vector is_high = test_bit(shape.position, 6);
-    RowWord first{words[0]};
-    RowWord second{extract_word(words[0], words[1], shape.first_width)};
-    RowWord third{
-        extract_word(select(is_high, words[1], words[0]), select(is_high, words[2], words[1]), shape.position & 63U)};
+    const Vector control = Base::load_bytes(controls);
     Fields fields;
-    fields.attributes = first.take(shape.attributes_width);
-    const auto take_field = [&](RowWord& word, RowField field) {
-      const auto& [narrow, wide] = get_encodings(constants, field);
-      const Vector is_wide = test_bit(shape.control, field);
-      const Vector code = word.take(shape.widths[field]);
-      const Vector value = code * select_constant(is_wide, wide.divisor, narrow.divisor) - (is_wide & wide.bias);
-      fields.values[field] = field == kOriginField ? code : value;
-      if (field == kSpreadField) fields.values[field] = select(test_bit(fields.attributes, kTradeBit), code, value);
+    // Decodes the field at the start of `bits`, and returns its width.
+    const auto decode_field = [&](Vector bits, RowField field) {
+      const RowField layout_field = field == kAskSizeField ? kBidSizeField : field;
+      const DecodingConstants::Field& encodings = constants.fields[layout_field];
+      const Vector code = bits & look_up_word(control, field, encodings.masks);
+      Vector value = code;
+      if (field != kOriginField) {
+        const Vector divisor = look_up_word(control, field, encodings.divisors);
+        value = Width == 1 || constants.has_large_factors[layout_field] ? code * divisor
+                                                                        : Base::multiply_halves(code, divisor);
+      }
+      if (kIsWideSigned[layout_field]) value -= look_up_word(control, field, encodings.biases);
+      fields.values[field] = field == kSpreadField ? select_by_bit(fields.attributes, kTradeBit, code, value) : value;
+      return look_up_word(control, field, encodings.widths);
     };
-    take_field(first, kOriginField);
-    take_field(first, kPriceField);
-    take_field(second, kTimeField);
-    take_field(second, kSpreadField);
-    fields.instrument_id = third.take(broadcast(constants.id_width));
-    take_field(third, kBidSizeField);
-    take_field(third, kAskSizeField);
+    fields.attributes = words[0] & look_up_word(control, kAttributesControlBit, kAttributesMasks);
+    Vector first_width = look_up_word(control, kAttributesControlBit, kAttributesWidths);
+    first_width += decode_field(words[0] >> first_width, kOriginField);
+    first_width += decode_field(words[0] >> first_width, kPriceField);
+    const Vector second = extract_word(words[0], words[1], first_width);
+    Vector second_width = decode_field(second, kTimeField);
+    second_width += decode_field(second >> second_width, kSpreadField);
+    Vector third = extract_word(second, extract_word(words[1], words[2], first_width), second_width);
+    fields.instrument_id = third & ((std::uint64_t{1} << constants.id_width) - 1);
+    third >>= constants.id_width;
+    decode_field(third >> decode_field(third, kBidSizeField), kAskSizeField);
 
-    // An extended row starts with 3 bytes of sizes, then the origin's difference and the source time's zigzag code.
-    const Vector is_extended = test_bit(shape.control, kExtendedControlBit);
+    std::uint64_t control_bytes = 0;
+    __builtin_memcpy(&control_bytes, controls, Width);
+    if ((control_bytes & 0x0101'0101'0101'0101U << kExtendedControlBit) != 0) [[unlikely]]
+      decode_extended_times(words, test_bit(control, kExtendedControlBit), fields);
+    return fields;
+  }
+
+  // An extended row starts with 3 bytes of sizes, then the origin's difference and the source time's zigzag code.
+  static void decode_extended_times(const Vector (&words)[3], Vector is_extended, Fields& fields) noexcept {
     const Vector origin_width = words[0] << 3U & 56U;
     const Vector half_time_width = words[0] >> 2U & 60U;
     const Vector time_code = extract_word(words[0], words[1], (origin_width + 24) & 63U) &
@@ -246,20 +232,27 @@ class RowKernel : Lanes<Width> {
     fields.values[kOriginField] =
         select(is_extended, get_low_bits(words[0] >> 24U, origin_width), fields.values[kOriginField]);
     fields.instrument_id &= ~is_extended;
-    return fields;
   }
 
   template <RecordType Type>
   static void join_records(const Fields& fields, std::uint64_t base_origin_time_ns, std::byte* records) noexcept {
-    const Vector attributes = fields.attributes;
-    const Vector difference = (attributes & 1U) | (attributes & 3U << kFirstFlagBit) << (8 - kFirstFlagBit) |
-                              (attributes & 1U << kPartialStepBit) << (16 - kPartialStepBit);
+    Vector attributes = fields.attributes;
+    // The product has three copies of the attributes, which do not overlap.
+    constexpr std::uint64_t kCopyBits = 1U | 1U << (8 - kFirstFlagBit) | 1U << (16 - kPartialStepBit);
+    Vector difference = Base::multiply_halves(attributes, broadcast(kCopyBits)) & 0x1'0301U;
+    static_assert(kTradeBit == 0);
+    if (const Vector level_bits = attributes & attributes >> kNoBidBit; Base::has_odd_lane(level_bits)) {
+      const Vector is_level = test_bit(level_bits, kTradeBit);
+      difference ^= is_level & (get_in_event_bit(difference) ^ attributes >> kNoAskBit ^ 9U);
+      attributes &= ~is_level | 1U << kTradeBit;
+    }
     const Vector price = fields.values[kPriceField];
-    const Vector second_price = select(test_bit(attributes, kNoAskBit), broadcast(kAbsentPrice),
-                                       fields.values[kSpreadField] + (price & ~test_bit(attributes, kTradeBit)));
+    const Vector second_price =
+        select_by_bit(attributes, kNoAskBit, broadcast(kAbsentPrice),
+                      fields.values[kSpreadField] + select_by_bit(attributes, kTradeBit, Vector{}, price));
     const Vector sizes = (fields.values[kBidSizeField] & 0xFFFF'FFFFU) | fields.values[kAskSizeField] << 32U;
     const Vector header = fields.instrument_id | ((difference ^ (kDefaultKindAndFlags - 1)) + 1) << 32U;
-    const Vector first_price = select(test_bit(attributes, kNoBidBit), broadcast(kAbsentPrice), price);
+    const Vector first_price = select_by_bit(attributes, kNoBidBit, broadcast(kAbsentPrice), price);
     if constexpr (Type == RecordType::kTimed) {
       const Vector origin_time_ns =
           ((fields.origin_offset & kMaxOriginOffset) << kOriginUnitBits) + base_origin_time_ns;
@@ -270,33 +263,36 @@ class RowKernel : Lanes<Width> {
   }
 
   template <RecordType Type>
-  [[gnu::flatten]] static bool decode_groups(const RowConstants& __restrict constants, const std::byte* frame,
+  [[gnu::flatten]] static bool decode_groups(const DecodingConstants& __restrict constants, const std::byte* frame,
                                              std::size_t rows_size, const std::byte* controls, std::size_t count,
                                              std::uint64_t max_id, RowTimes& times, DecodedRows& __restrict rows,
                                              std::byte* __restrict records) noexcept {
     constexpr std::size_t kSize = Type == RecordType::kTimed ? kDecodedTimedRecordSize : kPlainRecordSize;
-    const auto test_used = [&](std::size_t index) { return test_bit(Base::get_lane_indexes() + (index - count), 63); };
-    Vector end_offsets = broadcast(rows.end_offset);
-    for (std::size_t index = 0; index < count; index += Width) {
-      const Vector sizes = RowShape(constants, controls + index).get_size(constants) & test_used(index);
-      end_offsets = Base::broadcast_last(end_offsets) + Base::compute_prefix_sums(sizes);
-      Base::store(&rows.offsets[index], end_offsets - sizes);
+    std::uint64_t end_offset = rows.end_offset;
+#pragma GCC unroll 8
+    for (std::size_t index = 0; index < count; ++index) {
+      rows.offsets[index] = end_offset;
+      end_offset += constants.row_sizes[static_cast<std::size_t>(controls[index])];
     }
-    rows.end_offset = Base::get_lane(end_offsets, Width - 1);
-    if (rows.end_offset > rows_size) return false;
+    if (end_offset > rows_size) return false;
+    rows.end_offset = end_offset;
+    Base::store(&rows.offsets[count], Vector{});  // For the unused lanes of the last group.
 
     Vector source_time_ns = broadcast(times.source_time_ns);
     Vector origin_offset = broadcast(times.origin_offset);
     Vector excess_ids{};
+    Vector last_excess_ids{};
     for (std::size_t index = 0; index < count; index += Width) {
-      Fields fields = decode_group(constants, RowShape(constants, controls + index), frame, &rows.offsets[index]);
-      excess_ids |= (max_id - fields.instrument_id) & test_used(index);
+      Fields fields = decode_group(constants, controls + index, frame, &rows.offsets[index]);
+      excess_ids |= last_excess_ids;
+      last_excess_ids = max_id - fields.instrument_id;
       fields.source_time_ns = source_time_ns + Base::compute_prefix_sums(fields.values[kTimeField]);
       fields.origin_offset = origin_offset + Base::compute_prefix_sums(fields.values[kOriginField]);
       source_time_ns = Base::broadcast_last(fields.source_time_ns);
       origin_offset = Base::broadcast_last(fields.origin_offset);
       join_records<Type>(fields, times.base_origin_time_ns, records + index * kSize);
     }
+    excess_ids |= last_excess_ids & test_bit(Base::get_lane_indexes() - ((count - 1) % Width + 1), 63);
     // Only a full block has a successor.
     times.source_time_ns = Base::get_lane(source_time_ns, 0);
     times.origin_offset = Base::get_lane(origin_offset, 0);
@@ -304,9 +300,9 @@ class RowKernel : Lanes<Width> {
     return true;
   }
 
-  static bool decode_rows(const RowConstants& constants, RecordType type, const std::byte* frame, std::size_t rows_size,
-                          std::size_t first_index, std::size_t count, std::uint64_t max_id, RowTimes& times,
-                          DecodedRows& rows, void* records) noexcept {
+  static bool decode_rows(const DecodingConstants& constants, RecordType type, const std::byte* frame,
+                          std::size_t rows_size, std::size_t first_index, std::size_t count, std::uint64_t max_id,
+                          RowTimes& times, DecodedRows& rows, void* records) noexcept {
     return (type == RecordType::kTimed
                 ? decode_groups<RecordType::kTimed>
                 : decode_groups<RecordType::kPlain>)(constants, frame, rows_size, frame + rows_size + first_index,

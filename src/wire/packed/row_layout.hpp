@@ -25,6 +25,7 @@ inline constexpr unsigned kExtendedControlBit = 7;
 
 // With these limits a compact row is three words, of which the first two have at most 63 bits.
 inline constexpr unsigned kAttributesWidth = 6;
+inline constexpr std::uint64_t kAttributesWidths[2] = {0, kAttributesWidth};
 inline constexpr unsigned kMaxIdWidth = 24;
 inline constexpr std::uint8_t kMaxFieldWidths[kLayoutFieldCount] = {10, 31, 47, 32, 20};
 inline constexpr bool kIsWideSigned[kLayoutFieldCount] = {false, true, true, true, false};
@@ -61,6 +62,21 @@ struct RowConstants {
   std::uint64_t id_width;
 };
 
+// What decoding derives from a RowLayout. A bit of the control byte is the index into each pair.
+struct alignas(64) DecodingConstants {
+  struct Field {
+    std::uint64_t widths[2];
+    std::uint64_t masks[2];
+    std::uint64_t divisors[2];
+    std::uint64_t biases[2];
+  };
+
+  Field fields[kLayoutFieldCount];
+  std::uint8_t row_sizes[256];  // By control byte.
+  std::uint64_t id_width;
+  bool has_large_factors[kLayoutFieldCount];  // A code or a divisor can exceed 32 bits.
+};
+
 // Origin times are offsets from the frame's base in these units, rounded down and saturating.
 inline constexpr unsigned kOriginUnitBits = 6;
 inline constexpr std::uint64_t kMaxOriginOffset = 0xFFFF'FFFF;
@@ -88,9 +104,9 @@ struct alignas(64) EncodedRows {
 };
 
 struct DecodedRows {
-  alignas(64) std::uint64_t offsets[kRowBlockSize];  // Of each row in the frame.
-  std::uint64_t end_offset;                          // Of the last row. The next call starts there.
-  std::uint64_t excess_ids;                          // Its top bit is set if a compact row's id exceeded the limit.
+  alignas(64) std::uint64_t offsets[kRowBlockSize + 8];  // Of each row in the frame.
+  std::uint64_t end_offset;                              // Of the last row. The next call starts there.
+  std::uint64_t excess_ids;                              // Its top bit is set if a compact row's id exceeded the limit.
 };
 
 // The functions of one instruction set. All write identical bytes.
@@ -101,9 +117,9 @@ struct RowCodec {
                       const RowTimes& times, EncodedRows& rows) noexcept;
   // False if a row ends after rows_size. It writes records in groups of up to 8, and gives an extended row's only its
   // times.
-  bool (*decode_rows)(const RowConstants& constants, RecordType type, const std::byte* frame, std::size_t rows_size,
-                      std::size_t first_index, std::size_t count, std::uint64_t max_id, RowTimes& times,
-                      DecodedRows& rows, void* records) noexcept;
+  bool (*decode_rows)(const DecodingConstants& constants, RecordType type, const std::byte* frame,
+                      std::size_t rows_size, std::size_t first_index, std::size_t count, std::uint64_t max_id,
+                      RowTimes& times, DecodedRows& rows, void* records) noexcept;
 };
 
 extern const RowCodec kPortableRowCodec;

@@ -8,11 +8,11 @@ from pathlib import Path
 
 
 class Options(ctypes.Structure):
-    _fields_ = [("stream", c_char_p), ("symbols", c_void_p), ("symbol_count", c_size_t), ("directory", c_char_p),
+    _fields_ = [("struct_size", c_size_t), ("handler_size", c_size_t),
+                ("stream", c_char_p), ("symbols", c_void_p), ("symbol_count", c_size_t), ("directory", c_char_p),
                 ("name", c_char_p), ("max_age_ns", c_int64), ("max_lag_ns", c_int64), ("replay_until_lapped", c_bool),
                 ("wait_strategy", c_int), ("sleep_interval_ns", c_int64), ("prefixes", c_void_p),
-                ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool),
-                ("later_fields", c_uint64 * 8)]
+                ("prefix_count", c_size_t), ("starts_empty", c_bool), ("conflate", c_bool)]
 
 
 class Epoch(ctypes.Structure):
@@ -43,7 +43,8 @@ class CSubscriber:
         self.library.furlong_subscriber_open.restype = c_void_p
         self.get_time_ns = self.library.furlong_get_time_ns
         self.get_time_ns.restype = c_int64
-        options = Options(stream=b"audit", directory=bytes(directory), starts_empty=True, conflate=conflate)
+        options = Options(ctypes.sizeof(Options), ctypes.sizeof(c_void_p * 8), stream=b"audit",
+                          directory=bytes(directory), starts_empty=True, conflate=conflate)
         error = ctypes.create_string_buffer(1024)
         self.pointer = c_void_p(self.library.furlong_subscriber_open(ctypes.byref(options), error))
         if not self.pointer:

@@ -151,7 +151,7 @@ class Checker:
                 self.time_ns = self.convert_time(int(time_text))
                 getattr(self, f"check_{kind}")(*words)
         print("state", *self.last_live_words)
-        print("totals", self.time_ns, self.counts["update"], self.counts["fresh"], 0, 0)
+        print("totals", self.time_ns, self.counts["update"], self.counts["fresh"], 0, 0, 0)
 
 
 def run_checker(options: argparse.Namespace) -> None:

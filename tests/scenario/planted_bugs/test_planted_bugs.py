@@ -12,7 +12,7 @@ from contextlib import ExitStack
 import pytest
 
 PROGRESS_WORD, EPOCH_WORD, STATE_WORD, START_TIME_WORD = 2, 3, 1, 5
-FEEDER_FINISHED = 3
+FEEDER_FINISHED, READER_LIVE = 3, 0
 # Each value is a rule that the bug must violate. The readers with None are correct.
 EXPECTED_RULES = {
     "none": None,
@@ -106,8 +106,11 @@ def record_run(programs, directory):
             time.sleep(0.1)
             faults.append(pause_readers(readers, 0.03 if len(faults) % 2 else 0.003))
         wait_until(lambda: all(reader.words[PROGRESS_WORD] >= feeder.words[PROGRESS_WORD] for reader in readers))
-        for process in [*readers, feeder]:
-            process.stop()
+        for reader, rule in zip(readers, EXPECTED_RULES.values()):
+            # On a busy machine it can be rightly blind now, which the checker does not accept as its final state.
+            wait_until(lambda: rule is not None or reader.words[STATE_WORD] == READER_LIVE)
+            reader.stop()
+        feeder.stop()
     return faults
 
 

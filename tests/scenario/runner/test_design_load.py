@@ -1,4 +1,4 @@
-"""The known issues at the design load. They depend on timing, so their marks are not strict.
+"""The design load. An expected failure is a line of docs/known-issues.md, and depends on timing, so it is not strict.
 
 They need more cores than a worker of scripts/test has. Run this file by itself, on an idle machine.
 """
@@ -28,24 +28,73 @@ def run_script(sandbox, source_directory, build_directory):
     return run_and_get_status
 
 
-@pytest.mark.xfail(reason="design-load-limits", raises=AssertionError, strict=False)
+@pytest.fixture
+def run_scenario(run_script, tmp_path):
+    def run_and_read_report(scenario, known_rules=()):
+        report_path = tmp_path / f"{scenario}.json"
+        run_script("run-scenario", scenario, f"--report={report_path}")
+        report = json.loads(report_path.read_text())
+        if rules := {violation["rule"] for violation in report["violations"]} - set(known_rules):
+            pytest.fail(f"scenario={scenario} violates rules={rules}")  # It is no AssertionError, so no mark covers it.
+        return report
+
+    return run_and_read_report
+
+
+missed_limit = pytest.mark.xfail(reason="design-load-limits", raises=AssertionError, strict=False)
+
+
+@missed_limit
 @pytest.mark.parametrize(
     "scenario, key, limit",
     [
         ("deployed", "local_arrival_worst_p999_ns", 50_000),
         ("deployed", "remote_arrival_worst_p999_ns", 200_000),
-        ("full-scale", "failover_max_ns", 500_000_000),
+        ("paused-daemons", "remote_arrival_worst_p999_ns", 200_000),
         ("many-streams", "stream_p999_ratio", 1.5),
+        ("many-streams-opening", "stream_p999_ratio", 1.5),
         ("feed-loss", "gap_count", 0),
         ("large-table-recovery", "recovery_max_ns", 1_000_000_000),
         ("nak-storm", "recovery_p50_ns", 10_000_000),
         ("slow-readers", "publisher_latency_ratio", 1.05),
     ],
 )
-def test_scenario_keeps_its_limit(run_script, tmp_path, scenario, key, limit):
-    if run_script("run-scenario", scenario, f"--report={tmp_path}/report.json") != 0:
-        pytest.fail(f"scenario={scenario} has a violation")
-    assert json.loads((tmp_path / "report.json").read_text())[key] <= limit
+def test_scenario_keeps_its_limit(run_scenario, scenario, key, limit):
+    assert run_scenario(scenario)[key] <= limit
+
+
+@missed_limit
+@pytest.mark.parametrize(
+    "scenario",
+    ["barely-fresh-reader", "constant-rate-feed", "constant-rate-linked", "constant-rate-unicast", "definition-flood"],
+)
+def test_readers_stay_live_at_the_limit(run_scenario, scenario):
+    report = run_scenario(scenario, known_rules=("unjustified_blind",))
+    assert report["violation_count"] == 0
+    assert report["min_live_fraction"] >= 0.9
+
+
+@missed_limit
+def test_full_scale_keeps_its_deadlines(run_scenario):
+    report = run_scenario("full-scale", known_rules=("failover_time", "unjustified_blind", "blind_deadline"))
+    assert report["violation_count"] == 0
+    assert report["failover_max_ns"] <= 500_000_000
+
+
+@missed_limit
+def test_books_add_at_most_half_to_the_tail_latency(run_scenario):
+    quotes, books = run_scenario("deployed"), run_scenario("depth-of-book")
+    for key in ("local_arrival_worst_p999_ns", "remote_arrival_worst_p999_ns"):
+        assert books[key] <= 1.5 * quotes[key]
+
+
+@missed_limit
+def test_readers_of_options_scale_stay_live_in_its_peaks(run_scenario):
+    assert run_scenario("options-scale")["peak_live_fraction"] >= 0.99
+
+
+def test_hosts_that_come_and_go_cause_no_takeover(run_scenario):
+    assert run_scenario("joining-hosts")["epoch_count"] == 1
 
 
 @pytest.mark.xfail(reason="failover-at-peak-rate", raises=AssertionError, strict=False)

@@ -87,6 +87,12 @@ def test_bad_override(schedule, override, expected_message):
     assert expected_message in str(error.value)
 
 
+def test_byte_order_mark_and_crlf_change_nothing(tmp_path):
+    (tmp_path / "plain.toml").write_text(HOSTS)
+    (tmp_path / "windows.toml").write_text(HOSTS, encoding="utf-8-sig", newline="\r\n")
+    assert load_scenario(tmp_path / "windows.toml") == load_scenario(tmp_path / "plain.toml")
+
+
 def test_periodic_fault(schedule):
     faults = schedule('faults = [{ kind = "kill", processes = ["edge1/re*r"], at = "1.5s", every = "1500ms" }]')
     assert [fault.start_ns // MILLISECOND_NS for fault in faults] == [1500, 3000, 4500]

@@ -93,6 +93,31 @@ def test_fault_scenario_has_no_violation(run_scenario, name):
     assert 0 < report["max_fresh_age_ns"] <= report["max_age_ns"]
 
 
+def test_definition_flood_has_no_quote_or_trade(run_scenario, tmp_path):
+    report, _ = run_scenario("definition-flood", "--set=workload.duration='500ms'", f"--final-state={tmp_path}/a.csv")
+    assert report["published_count"] > 100_000
+    rows = (tmp_path / "a.csv").read_text().splitlines()[1:]
+    assert len(rows) >= 10_000
+    assert not any(digit in row.partition(",")[2] for row in rows for digit in "123456789")
+
+
+def test_rolling_upgrade_to_added_fields_and_back_costs_no_update(run_scenario, build_directory):
+    if not (build_directory / "bin/furlong_later").exists():
+        pytest.skip("only a GCC build without sanitizers has furlong_later")
+    report, _ = run_scenario("rolling-upgrade", "--set=workload.rate=20e3", "--set=workload.instruments=1000")
+    assert report["violation_count"] == 0
+    assert report["gap_count"] == 0
+    assert report["epoch_count"] >= 3
+
+
+def test_two_sites_fail_over_at_both_ends_without_a_gap(run_scenario):
+    report, _ = run_scenario("two-sites", "--set=workload.instruments=1000")
+    assert report["violation_count"] == 0
+    assert report["remote_site_gap_count"] == 0
+    assert report["remote_site_worst_p50_ns"] > 35e6
+    assert 0.5 < report["link_stream_ratio"] < 3  # At this rate a batch is one datagram, and its parity another.
+
+
 def test_default_socket_buffers_lose_no_state_without_feed_sockets(run_scenario):
     """Linked handlers have no feed socket, so no overflow can excuse a violation of lost_state."""
     report, _ = run_scenario("default-socket-buffers", "--set=workload.input=api")

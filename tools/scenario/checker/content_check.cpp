@@ -50,7 +50,7 @@ class ReaderContentCheck {
       const std::uint8_t true_fields = truth.state.valid_fields;
       const std::uint8_t flags = claim.flags.empty() ? true_fields | kIsDefinedFlag : claim.flags[handle_index];
       const std::uint8_t fields = flags & kValidFieldsMask;
-      digest += hash_state(handle_index, truth.state, fields);
+      digest += hash_state(handle_index, truth.state, fields) + hash_book(handle_index, fields);
       if ((fields & ~true_fields) != 0) ++extra_count;
       claim.missing_field_count += std::popcount(static_cast<std::uint8_t>(true_fields & ~fields));
       if (truth.state.is_defined == 0) continue;
@@ -100,7 +100,9 @@ class ReaderContentCheck {
     const FreshClaim& claim = reader_.fresh_answers[claim_index];
     const FreshAnswerRecord& answer = *claim.record;
     // A reader that was killed may not have recorded all of its symbols.
-    if (answer.source >= FreshSource::kLiveStatus || answer.handle_index >= reader_.instrument_ids.size()) return;
+    if (answer.handle_index >= reader_.instrument_ids.size()) return;
+    if (answer.source == FreshSource::kBook) return check_fresh_book(claim);
+    if (answer.source >= FreshSource::kLiveStatus) return;
     const InstrumentState& truth = get_instrument(answer.handle_index).state;
     const std::array<std::pair<std::uint8_t, std::uint64_t>, 4> true_values{
         {{kQuoteValid, hash_value(truth.quote)},
@@ -129,7 +131,9 @@ class ReaderContentCheck {
     const InstrumentState& truth = get_instrument(record.handle_index).state;
     const bool has_true_fields =
         feed_.allows_feed_gaps() ? truth.has_valid(record.valid_fields) : truth.valid_fields == record.valid_fields;
-    if (has_true_fields && record.state_hash == hash_state(record.handle_index, truth, record.valid_fields)) return;
+    const std::uint64_t true_hash = hash_state(record.handle_index, truth, record.valid_fields) +
+                                    hash_book(record.handle_index, record.valid_fields);
+    if (has_true_fields && record.state_hash == true_hash) return;
     reader_.violations.add(kChangeStateRule,
                            fmt::format("the delivered state is not the true one: instrument_id={} feed_sequence={}",
                                        reader_.instrument_ids[record.handle_index], claim.feed_count));
@@ -184,6 +188,20 @@ class ReaderContentCheck {
     std::uint64_t after_last = 0;
     std::uint64_t at_delivery = 0;
   };
+
+  void check_fresh_book(const FreshClaim& claim) {
+    const std::uint32_t handle_index = claim.record->handle_index;
+    const std::uint32_t instrument_id = reader_.instrument_ids[handle_index];
+    const bool is_whole = model_.has_whole_book(instrument_id);
+    if (is_whole && claim.record->value_hash == hash_book(handle_index, kBookValid)) return;
+    reader_.violations.add(kFreshValueRule, fmt::format("a fresh book {}: instrument_id={} feed_sequence={}",
+                                                        is_whole ? "is wrong" : "is not that of a whole event",
+                                                        instrument_id, claim.feed_count));
+  }
+
+  [[nodiscard]] std::uint64_t hash_book(std::uint32_t handle_index, std::uint8_t fields) const {
+    return model_.hash_book(handle_index, reader_.instrument_ids[handle_index], fields);
+  }
 
   [[nodiscard]] std::uint64_t count_updates(std::size_t change_index) const {
     const std::uint32_t handle_index = reader_.changes[change_index].record->handle_index;

@@ -1,5 +1,6 @@
 #include "scenario/checker/market_model.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -10,8 +11,8 @@ namespace furlong::scenario {
 namespace {
 
 // Indexed by UpdateKind. A trade adds to the volume, so it cannot make an invalid volume valid.
-constexpr std::array<std::uint8_t, 6> kRestatedFields{
-    0, kQuoteValid, kTradeValid, kStatusValid, kDefinitionValid, kTradeValid | kVolumeValid};
+constexpr std::array<std::uint8_t, 12> kRestatedFields{
+    0, kQuoteValid, kTradeValid, kStatusValid, kDefinitionValid, kTradeValid | kVolumeValid, 0, 0, 0, 0, 0, kBookValid};
 
 }  // namespace
 
@@ -23,7 +24,7 @@ std::uint8_t MarketModel::Instrument::get_fields_restated_after(std::uint64_t fe
   return fields & state.valid_fields;
 }
 
-void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
+void MarketModel::advance_to(std::uint64_t feed_count) {
   for (; cursor_.get_index() < feed_count; cursor_.advance()) {
     cursor_.prefetch();
     const Instrument& later_instrument = instruments_[cursor_.peek_instrument_id(12)];
@@ -32,8 +33,10 @@ void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
     __builtin_prefetch(&later_instrument.restatement_feed_counts);
     const Update update = cursor_.get_update();
     Instrument& instrument = instruments_[update.instrument_id];
-    if (instrument.state.is_defined == 0 && update.kind != UpdateKind::kDefinition) continue;
     const std::uint64_t feed_sequence = cursor_.get_index() + 1;
+    if ((update.flags & kEndOfEventFlag) != 0 || (update.flags & (kRefreshFlag | kRefreshInEventFlag)) == kRefreshFlag)
+      event_end_feed_count_ = feed_sequence;
+    if (instrument.state.is_defined == 0 && update.kind != UpdateKind::kDefinition) continue;
     if (apply(update, instrument.state)) instrument.change_feed_count = feed_sequence;
     for (unsigned fields = kRestatedFields[static_cast<std::size_t>(update.kind)]; fields != 0; fields &= fields - 1) {
       instrument.restatement_feed_counts[std::countr_zero(fields)] = feed_sequence;
@@ -46,7 +49,37 @@ void MarketModel::advance_to(std::uint64_t feed_count) noexcept {
   }
 }
 
-bool MarketModel::apply(const Update& update, InstrumentState& state) noexcept {
+std::uint64_t MarketModel::hash_book(std::uint32_t handle_index, std::uint32_t instrument_id,
+                                     std::uint8_t fields) const noexcept {
+  const bool has_book = (fields & kBookValid) != 0 && instrument_id < books_.size();
+  return has_book ? scenario::hash_book(handle_index, books_[instrument_id]) : 0;
+}
+
+bool MarketModel::has_whole_book(std::uint32_t instrument_id) const noexcept {
+  return instrument_id < books_.size() && books_[instrument_id].depth != 0 &&
+         books_[instrument_id].missing_level_count == 0 &&
+         instruments_[instrument_id].change_feed_count <= event_end_feed_count_;
+}
+
+void MarketModel::apply_level(const Update& update) {
+  Book& book = books_[update.instrument_id];
+  book.source_time_ns = update.source_time_ns;
+  if (book.missing_level_count != 0) --book.missing_level_count;
+  const bool is_bid = update.kind == UpdateKind::kBidLevel;
+  auto& side = is_bid ? book.bids : book.asks;
+  std::uint16_t& count = is_bid ? book.bid_count : book.ask_count;
+  std::array<BookLevel, kMaxBookDepth + 1> levels{};
+  auto* end = std::remove_copy_if(side.begin(), side.begin() + count, levels.begin(),
+                                  [&](const BookLevel& level) { return level.price == update.level.price; });
+  if (update.level.size != 0) *end++ = {update.level.price, update.level.size, update.level.order_count};
+  std::sort(levels.begin(), end, [&](const BookLevel& left, const BookLevel& right) {
+    return is_bid ? left.price > right.price : left.price < right.price;
+  });
+  count = std::min(static_cast<std::uint16_t>(end - levels.begin()), book.depth);
+  std::copy_n(levels.begin(), count, side.begin());
+}
+
+bool MarketModel::apply(const Update& update, InstrumentState& state) {
   switch (update.kind) {
     case UpdateKind::kQuote:
       state.quote = update.quote;
@@ -74,6 +107,17 @@ bool MarketModel::apply(const Update& update, InstrumentState& state) noexcept {
       state.symbol = update.symbol;
       state.valid_fields = kDefinitionValid | kStatusValid | kVolumeValid;
       ++defined_count_;
+      return true;
+    case UpdateKind::kBookReset:
+      books_.resize(instruments_.size());
+      books_[update.instrument_id] = {.source_time_ns = update.source_time_ns,
+                                      .depth = static_cast<std::uint16_t>(update.book_reset.depth),
+                                      .missing_level_count = static_cast<std::uint16_t>(update.book_reset.level_count)};
+      state.valid_fields |= kBookValid;
+      return true;
+    case UpdateKind::kBidLevel:
+    case UpdateKind::kAskLevel:
+      if (state.has_valid(kBookValid)) apply_level(update);
       return true;
     default:
       return false;

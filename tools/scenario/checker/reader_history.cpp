@@ -125,6 +125,7 @@ class HistoryParser {
     const Gap& gap = record.gap;
     extend_run(gap.epoch, gap.first_sequence - 1, record.totals);
     add_event(ReaderEvent::Kind::kGap);
+    ++history_.gap_counts_by_cause[gap.cause];
     if (gap.cause != GapCause::kFeedGap) {
       open_gap_ = record;
       return;

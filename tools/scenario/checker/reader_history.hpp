@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -76,6 +77,7 @@ struct ReaderHistory {
   ViolationList violations;
 
   std::vector<std::uint32_t> instrument_ids;  // Indexed by handle.
+  std::map<GapCause, std::uint64_t> gap_counts_by_cause;
   std::vector<DeliveryClaim> deliveries;
   std::vector<StateClaim> states;
   std::vector<FreshClaim> fresh_answers;

@@ -15,6 +15,16 @@ std::ptrdiff_t count_events(const ReaderHistory& reader, EventKind kind) {
   return std::ranges::count(reader.events, kind, &ReaderEvent::kind);
 }
 
+Json describe_gap_causes(const ReaderHistory& reader) {
+  constexpr std::array kNames{"lapped", "late", "host_recovery", "epoch_change", "feed_gap", "symbol_change"};
+  Json counts = Json::object();
+  for (const auto& [cause, count] : reader.gap_counts_by_cause) {
+    const auto index = static_cast<std::size_t>(cause);
+    counts[index < kNames.size() ? kNames[index] : std::to_string(index)] = count;
+  }
+  return counts;
+}
+
 // The first value is from the second second of the trace, when the reader has its instruments.
 Json describe_memory(const ReaderHistory& reader, std::int64_t start_time_ns) {
   const std::vector<MemoryRecord>& samples = reader.memory_samples;
@@ -82,6 +92,7 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"violation_count", history.violations.count},
           {"update_count", history.deliveries.empty() ? 0 : history.deliveries.back().totals.update_count},
           {"gap_count", count_events(history, EventKind::kGap)},
+          {"gap_counts_by_cause", describe_gap_causes(history)},
           {"snapshot_count", count_events(history, EventKind::kSnapshot)},
           {"stale_count", count_events(history, EventKind::kStale)},
           {"live_fraction", reader.timing.live_fraction ? Json(*reader.timing.live_fraction) : Json()},
@@ -94,7 +105,9 @@ Json describe_reader(const CheckedRun& checked, const CheckedReader& reader) {
           {"max_fresh_age_ns", reader.timing.max_fresh_age_ns},
           {"own_memory_bytes", describe_memory(history, start_time_ns)},
           {"data_path_allocation_count", header.data_path_allocation_count},
-          {"timeline", describe_timeline(history, start_time_ns, checked.run.max_age_ns, timeline_length)}};
+          {"timeline",
+           describe_timeline(history, start_time_ns, history.description.max_age_ns.value_or(checked.run.max_age_ns),
+                             timeline_length)}};
 }
 
 }  // namespace furlong::scenario

@@ -67,7 +67,9 @@ void add_latency_figures(const CheckedRun& checked, Json& report, Json& histogra
     std::vector<Histogram> added_ages;
     for (const auto& [history, timing] : checked.readers) {
       const ReaderHeader& header = history->get_header();
-      if (history->description.is_targeted || (header.is_remote != 0) != is_remote) continue;
+      if (history->description.is_targeted || history->description.is_at_remote_site ||
+          (header.is_remote != 0) != is_remote)
+        continue;
       late_fresh_count += header.late_fresh_count;
       delivered_count += header.latencies[0].get_count() + header.latencies[1].get_count();
       from_schedule.add_reader(timing.latencies);
@@ -138,22 +140,58 @@ void add_liveness_figures(const CheckedRun& checked, Json& report) {
   report["undelivered_update_count"] = undelivered_update_count;
 }
 
+// From the fault with fault_index to the next one.
+std::uint64_t count_gaps_after_fault(const ReaderHistory& reader, std::span<const Fault> faults,
+                                     std::size_t fault_index) {
+  const std::int64_t end_ns = fault_index + 1 < faults.size() ? faults[fault_index + 1].start_ns : kNoEndNs;
+  return std::ranges::count_if(reader.events, [&](const ReaderEvent& event) {
+    return event.kind == ReaderEvent::Kind::kGap && event.time.time_ns >= faults[fault_index].start_ns &&
+           event.time.time_ns < end_ns;
+  });
+}
+
+// A publisher that hands over can take its readers into the new epoch before it exits, so their outage follows that.
+std::optional<std::int64_t> measure_restart_ns(const ReaderHistory& reader, const Fault& fault) {
+  if (fault.end_ns == kNoEndNs) return std::nullopt;
+  bool is_live = true;
+  for (const ReaderEvent& event : reader.events) {
+    if (event.kind > ReaderEvent::Kind::kBlind) continue;
+    if (event.time.time_ns > fault.end_ns && is_live) break;
+    is_live = event.kind == ReaderEvent::Kind::kLive;
+    if (event.time.time_ns > fault.end_ns && is_live) return event.time.time_ns - fault.start_ns;
+  }
+  return is_live ? std::nullopt : std::optional(reader.last_time.time_ns - fault.start_ns);
+}
+
 void add_failover_figures(const CheckedRun& checked, Json& report) {
   report["epoch_count"] = checked.epochs.epoch_count;
   report["feed_updates_lost"] = checked.epochs.feed_updates_lost;
   Json failovers = Json::array();
   std::optional<std::int64_t> max_time_ns;
   std::vector<std::int64_t> other_hosts_times_ns;
+  std::uint64_t other_hosts_gap_count = 0;
   for (std::size_t index = 0; index < checked.run.faults.size(); ++index) {
-    std::optional<std::int64_t> time_ns;
-    std::optional<std::int64_t> other_hosts_ns;
+    const Fault& fault = checked.run.faults[index];
+    struct HostFigures {
+      std::optional<std::int64_t> time_ns;
+      std::uint64_t gap_count = 0;
+    } failed_host, other_hosts;
     for (const CheckedReader& reader : checked.readers) {
-      time_ns = std::max(time_ns, reader.timing.failover_times_ns[index]);
-      if (reader.history->description.host == checked.run.faults[index].failed_host) continue;
-      other_hosts_ns = std::max(other_hosts_ns, reader.timing.failover_times_ns[index]);
+      HostFigures& figures = reader.history->description.host == fault.failed_host ? failed_host : other_hosts;
+      figures.time_ns = std::max(figures.time_ns, reader.timing.failover_times_ns[index]);
+      if (&figures == &failed_host && reader.timing.failover_times_ns[index])
+        figures.time_ns = std::max(figures.time_ns, measure_restart_ns(*reader.history, fault));
+      figures.gap_count += count_gaps_after_fault(*reader.history, checked.run.faults, index);
     }
-    if (other_hosts_ns) other_hosts_times_ns.push_back(*other_hosts_ns);
-    if (time_ns) failovers.push_back({{"name", checked.run.faults[index].name}, {"duration_ns", *time_ns}});
+    const std::optional<std::int64_t> time_ns = std::max(failed_host.time_ns, other_hosts.time_ns);
+    if (!time_ns) continue;
+    Json failover = {{"name", fault.name}, {"duration_ns", *time_ns}};
+    for (const auto& [key, figures] : {std::pair("failed_host", failed_host), std::pair("other_hosts", other_hosts)}) {
+      if (figures.time_ns) failover[key] = {{"duration_ns", *figures.time_ns}, {"gap_count", figures.gap_count}};
+    }
+    failovers.push_back(std::move(failover));
+    if (other_hosts.time_ns) other_hosts_times_ns.push_back(*other_hosts.time_ns);
+    other_hosts_gap_count += other_hosts.gap_count;
     max_time_ns = std::max(max_time_ns, time_ns);
   }
   if (max_time_ns) report["failover_max_ns"] = *max_time_ns;
@@ -162,6 +200,7 @@ void add_failover_figures(const CheckedRun& checked, Json& report) {
   std::ranges::sort(other_hosts_times_ns);
   report["other_hosts_failover_p50_ns"] = other_hosts_times_ns[other_hosts_times_ns.size() / 2];
   report["other_hosts_failover_max_ns"] = other_hosts_times_ns.back();
+  report["other_hosts_failover_gap_count"] = other_hosts_gap_count;
 }
 
 void add_reader_totals(const Json& readers, Json& report) {

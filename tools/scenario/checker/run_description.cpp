@@ -65,6 +65,8 @@ RunDescription parse_run(const json& object, const std::filesystem::path& direct
     run.readers.push_back({reader.at("name"), reader.value("host", ""), resolve_path(reader.at("record")),
                            reader.value("is_targeted", false), reader.value("is_killed", false)});
     if (reader.contains("start_ns")) run.readers.back().start_ns = reader.at("start_ns").get<std::int64_t>();
+    run.readers.back().max_age_ns = find_value<std::int64_t>(reader, "max_age_ns");
+    run.readers.back().is_at_remote_site = reader.value("is_at_remote_site", false);
   }
   for (const json& fault : get_list(object, "faults")) run.faults.push_back(parse_fault(fault));
   for (const json& interval : get_list(object, "publisher_intervals")) {

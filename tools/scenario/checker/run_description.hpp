@@ -19,6 +19,8 @@ struct ReaderDescription {
   bool is_killed = false;
   // When its start was issued, for a process that a fault started. Its recovery includes its start-up.
   std::optional<std::int64_t> start_ns;
+  std::optional<std::int64_t> max_age_ns;  // Of its site, if that has its own.
+  bool is_at_remote_site = false;          // It is left out of the latency figures too.
 };
 
 struct ReaderSelection {

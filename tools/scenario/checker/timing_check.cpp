@@ -34,7 +34,10 @@ std::int64_t sum_overlap_ns(std::span<const TimeRange> ranges, const TimeRange& 
 class TimingCheck {
  public:
   TimingCheck(ReaderHistory& reader, const RunDescription& run, const FeedHistory& feed)
-      : reader_(reader), run_(run), feed_(feed), tolerance_ns_(2 * run.clock_error_ns) {
+      : reader_(reader),
+        feed_(feed),
+        age_limit_ns_(reader.description.max_age_ns.value_or(run.max_age_ns)),
+        tolerance_ns_(2 * run.clock_error_ns) {
     for (const Fault& fault : run.faults) {
       if (fault.readers.contains(reader.description.name)) faults_.push_back(&fault);
     }
@@ -50,11 +53,11 @@ class TimingCheck {
       // Delivery::is_fresh is true up to its deadline, whenever the program calls it.
       const std::int64_t deadline_ns = std::max(answer->time_ns, answer->fresh_until_ns);
       const std::int64_t final_age_ns = deadline_ns - feed_.get_age_origin_ns(feed_count, deadline_ns);
-      if (std::max(age_ns, final_age_ns) <= run_.max_age_ns + tolerance_ns_) continue;
+      if (std::max(age_ns, final_age_ns) <= age_limit_ns_ + tolerance_ns_) continue;
       add_violation(kFreshAgeRule, answer->time_ns,
                     fmt::format("{} after feed_sequence={} was fresh at age_ns={} and until age_ns={}; max_age_ns={}",
                                 answer->source == FreshSource::kDelivery ? "the delivery" : "a query", feed_count,
-                                age_ns, final_age_ns, run_.max_age_ns));
+                                age_ns, final_age_ns, age_limit_ns_));
     }
     return max_age_ns;
   }
@@ -87,8 +90,7 @@ class TimingCheck {
     const auto end_status = [&](const EventTime& end) {
       if (!live_since_ns) return;
       // A reader that did not poll reports stale late, but its prices expired max_age after its last poll.
-      live_ns +=
-          sum_overlap_ns(running, {*live_since_ns, std::min(end.time_ns, end.previous_poll_ns + run_.max_age_ns)});
+      live_ns += sum_overlap_ns(running, {*live_since_ns, std::min(end.time_ns, end.previous_poll_ns + age_limit_ns_)});
     };
     for (const ReaderEvent& event : reader_.events) {
       if (event.kind > EventKind::kBlind) continue;
@@ -107,7 +109,7 @@ class TimingCheck {
     for (const Fault* const fault : faults_) {
       const auto outage = find_outage_ending_after(fault->end_ns);
       // A reader notices a short fault up to max_age later.
-      if (outage == outages_.end() || outage->begin_ns > fault->end_ns + run_.max_age_ns) continue;
+      if (outage == outages_.end() || outage->begin_ns > fault->end_ns + age_limit_ns_) continue;
       const bool is_prolonged = std::ranges::any_of(faults_, [&](const Fault* other) {
         const auto is_during_recovery = [&](std::int64_t time_ns) {
           return fault->end_ns < time_ns && time_ns < outage->end_ns;
@@ -202,8 +204,8 @@ class TimingCheck {
   }
 
   ReaderHistory& reader_;
-  const RunDescription& run_;
   const FeedHistory& feed_;
+  std::int64_t age_limit_ns_;
   std::int64_t tolerance_ns_;  // For comparing two processes' times.
   std::vector<const Fault*> faults_;
   std::vector<Outage> outages_;

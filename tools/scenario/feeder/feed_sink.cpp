@@ -14,7 +14,9 @@ namespace {
 
 class PublisherSink final : public FeedSink {
  public:
-  explicit PublisherSink(const PublisherOptions& options) : publisher_(options) {}
+  explicit PublisherSink(const PublisherOptions& options) : publisher_(options) {
+    publisher_.set_event_ends(EventEnds::kFlagged);
+  }
 
   void send(const FeedBatch& message) override {
     const PublishResult result = publisher_.publish_batch(message);

@@ -1,7 +1,11 @@
 #include <CLI/CLI.hpp>
+#include <future>
 #include <iostream>
+#include <map>
 #include <nlohmann/json.hpp>
 
+#include "protocol/cluster_config.hpp"
+#include "scenario/feeder/feed_editing.hpp"
 #include "scenario/feeder/feeder.hpp"
 #include "scenario/records/process.hpp"
 
@@ -20,6 +24,9 @@ struct CommandOptions {
   FeederOptions feeder;
   UdpSinkOptions udp;
   std::vector<std::uint64_t> update_indexes;
+  std::vector<std::int64_t> retiming_times_ns;
+  std::optional<Traffic> traffic;
+  std::vector<std::string> partition_boundaries;
   std::int64_t clock_offset_ns = 0;
   std::int64_t max_age_ns = kMillisecondNs;
   std::optional<std::uint64_t> line_index;
@@ -38,6 +45,11 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--burst-min-rate", options.trace.burst_min_rate, "Updates/s at which a 1 ms window is a burst");
   app.add_flag("--describe", options.should_describe, "Prints the trace's size, symbols and bursts as JSON, and exits");
   app.add_option("--update-index", options.update_indexes, "Adds this update's scheduled time to --describe");
+  app.add_option("--retime", options.retiming_times_ns, "Pairs of an old and a new time: changes the file, and exits");
+  const std::map<std::string, Traffic> traffic_names{
+      {"definitions", Traffic::kDefinitions}, {"statuses", Traffic::kStatuses}, {"wide_quotes", Traffic::kWideQuotes}};
+  app.add_option("--replace-traffic", options.traffic, "Replaces the file's quotes and trades, and exits")
+      ->transform(CLI::CheckedTransformer(traffic_names));
   app.add_option("--schedule", options.schedule_path, "The readers' schedule file, which --describe creates");
   app.add_option("--record", options.record_path, "The record file to create");
   app.add_option("--clock-offset-ns", options.clock_offset_ns, "This process's clock minus the oracle's");
@@ -61,6 +73,7 @@ void add_options(CLI::App& app, CommandOptions& options) {
   app.add_option("--udp", options.udp.destinations, "Sends the live feed to ADDRESS:PORT")
       ->excludes(config)
       ->needs(stream);
+  app.add_option("--partition-boundary", options.partition_boundaries, "Each of the stream's, for the live feed");
   app.add_option("--line-index", options.line_index, "This feeder sends one line, and others send the rest");
   app.add_option("--source-address", options.udp.source_address, "The live feed's source address");
   app.add_option("--key-file", options.udp.key_path, "Authenticates the live feed");
@@ -90,10 +103,14 @@ void print_description(const FeedSchedule& schedule, const std::vector<std::uint
   std::cout << description << '\n';
 }
 
-void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
+void run_feeder(std::future<FeedSchedule> pending_schedule, CommandOptions& options) {
   const bool is_udp = !options.udp.destinations.empty();
   if (options.record_path.empty() || (!is_udp && options.config_path.empty())) {
     throw std::runtime_error("--record and one of --config and --udp are required");
+  }
+  if (const std::vector<std::string>& boundaries = options.partition_boundaries; is_udp) {
+    const PartitionRule rule(static_cast<std::uint32_t>(boundaries.size() + 1), boundaries);
+    options.udp.stream = ClusterConfig{.stream = options.udp.stream, .partition_rule = rule}.get_wire_name();
   }
   std::optional<MappedFile> schedule_file;
   if (!options.schedule_path.empty()) {
@@ -118,6 +135,7 @@ void run_feeder(const FeedSchedule& schedule, CommandOptions& options) {
       is_udp ? make_udp_sink(options.udp, options.max_age_ns)
              : make_publisher_sink(
                    {.config_path = options.config_path, .host = options.host, .stream = options.udp.stream});
+  const FeedSchedule schedule = pending_schedule.get();
   pin_to_cpu(options.cpu);  // After the publisher has started its sender thread, which would inherit the CPU.
   const bool is_long_run = options.trace.duration_ns > 120 * kSecondNs;  // The finer log grows by up to 1.2 MB/s.
   options.feeder.send_time_resolution_ns = options.max_age_ns / (is_long_run ? 10 : 50);
@@ -133,14 +151,26 @@ int run_command(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
+  if (!options.retiming_times_ns.empty()) {
+    retime_feed_file(options.feed_path, options.retiming_times_ns);
+    return 0;
+  }
+  if (options.traffic) {
+    replace_traffic(options.feed_path, *options.traffic);
+    return 0;
+  }
   const MappedFile file(options.feed_path);
-  const FeedSchedule schedule(parse_feed_file(file, options.feed_path), options.trace);
+  // Scanning the trace takes longer than a publisher's start, and would otherwise precede it in its host's outage.
+  std::future pending_schedule = std::async(
+      std::launch::async, [&] { return FeedSchedule(parse_feed_file(file, options.feed_path), options.trace); });
+  if (options.feeder.start_time_ns == 0) pending_schedule.wait();
   if (options.should_describe) {
+    const FeedSchedule schedule = pending_schedule.get();
     if (!options.schedule_path.empty())
       write_schedule_file(options.schedule_path, schedule, options.feeder.start_time_ns);
     print_description(schedule, options.update_indexes);
   } else {
-    run_feeder(schedule, options);
+    run_feeder(std::move(pending_schedule), options);
   }
   return 0;
 }

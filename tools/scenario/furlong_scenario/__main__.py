@@ -14,6 +14,7 @@ from pathlib import Path
 from .report import Report, add_violation
 from .cluster import RunOptions
 from .html_report import format_html_report
+from .partitions import count_partition_threads, run_partitions
 from .run import run_scenario
 from .sandbox import call_in_sandbox
 from .scenario import SOURCE_DIRECTORY, Limit, Scenario, find_scenario_path, list_scenario_names, load_scenario
@@ -78,7 +79,8 @@ def search_max_rate(scenario: Scenario, options: RunOptions) -> Report:
         rate = math.sqrt(low_rate * high_rate)
         trial = scenario.copy(deep=True)
         trial.workload.speed = rate / trial.workload.rate
-        report = call_in_sandbox(run_scenario, trial, dataclasses.replace(options, may_overload=True))
+        run = run_partitions if scenario.partitions else run_scenario
+        report = call_in_sandbox(run, trial, dataclasses.replace(options, may_overload=True))
         is_held = (
             report["gap_count"] == 0
             and report["blind_reader_seconds"] == 0
@@ -146,6 +148,8 @@ def measure_scenario(arguments: argparse.Namespace) -> Report:
     scaling = None
     if scenario.streams:
         scenario.cores = max(scenario.cores or 0, count_spinning_threads(scenario) + UNPINNED_CORE_COUNT)
+    if scenario.partitions:
+        scenario.cores = max(scenario.cores or 0, count_partition_threads(scenario) + UNPINNED_CORE_COUNT)
     if count_required_cores(scenario) > core_count:
         scenario, scaling = scale_down(scenario, core_count)
     build_directory = Path(os.environ.get("FURLONG_BUILD_DIRECTORY", SOURCE_DIRECTORY / "build/release")).resolve()
@@ -164,7 +168,7 @@ def measure_scenario(arguments: argparse.Namespace) -> Report:
     elif scenario.rate_search:
         report = search_max_rate(scenario, options)
     else:
-        report = call_in_sandbox(run_scenario, scenario, options)
+        report = call_in_sandbox(run_partitions if scenario.partitions else run_scenario, scenario, options)
     if scenario.publisher_comparison and scenario.publisher_comparison.repeat_unpaced and scaling is None:
         add_unpaced_ratio(report, scenario, options)
     for result in evaluate_limits(report, scenario.requirements):

@@ -84,6 +84,14 @@ def list_publisher_intervals(cluster: Cluster) -> list[Report]:
     return comparison.list_intervals(cluster.start_time_ns, cluster.trace.duration_ns) if comparison else []
 
 
+def describe_site(cluster: Cluster, host_name: str) -> Report:
+    site = cluster.topology.hosts[host_name].site
+    if site is None:
+        return {}
+    is_remote = host_name in cluster.topology.list_remote_hosts()
+    return {"max_age_ns": get_max_age_ns(cluster.scenario, site), "is_at_remote_site": is_remote}
+
+
 def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
     targeted_readers = {name for event in events for name in event.targeted_readers}
     feed_series = [series for series in cluster.scenario.faults if "feed" in series.traffic]
@@ -108,6 +116,7 @@ def describe_run(cluster: Cluster, events: Sequence[FaultEvent]) -> Report:
                 "is_targeted": reader.name in targeted_readers,
                 "is_killed": incarnation.is_killed,
                 "start_ns": incarnation.start_ns,
+                **describe_site(cluster, cluster.topology.processes[reader.name].host_name),
             }
             for reader in cluster.readers
             for incarnation in reader.incarnations

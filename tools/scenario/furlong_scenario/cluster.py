@@ -19,15 +19,16 @@ from .configuration import (
     make_cluster_config,
     make_host_config,
     make_subscriber_options,
+    select_listed_hosts,
 )
-from .hosts import Host, connect_hosts, create_host, limit_link
+from .hosts import SUBNET, Host, connect_hosts, create_host, limit_link
 from .keys import add_key_file, make_feeder_key_options
 from .link_faults import FEED_PORT_OFFSETS
 from .placement import Placement, place_processes
 from .processes import Incarnation, Process, Word
 from .scenario import Scenario
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_wall_clock_offset_ns, run_command
-from .topology import FEED_HOST, ProcessPlan, Topology, get_max_age_ns
+from .topology import FEED_HOST, ProcessPlan, Topology, list_writer_cpu_keys, get_max_age_ns
 from .trace import Trace
 
 MAX_CLOCK_OFFSET_NS = 1000 * SECOND_NS
@@ -67,6 +68,7 @@ class Cluster:
         ]
         self.local_host = topology.list_hosts("publisher")[0]  # The active publisher's, when the workload starts.
         self.crashes: list[str] = []
+        self.upgraded_processes: set[str] = set()
         # By publisher and feed port: the times of two consecutive samples between which the kernel dropped feed.
         self.feed_overflows: dict[tuple[str, int], list[tuple[int, int]]] = defaultdict(list)
         self.base_port = get_base_port(scenario.cluster)
@@ -96,7 +98,14 @@ class Cluster:
         self.config_path = self.directory / "cluster.toml"
         config = add_key_file(self.make_config(), self.directory)
         self.feeder_key_options = make_feeder_key_options(config)
-        self.config_path.write_text(tomli_w.dumps(config))
+        joining_names = [name for name, group in self.topology.hosts.items() if group.joins]
+        for name in ["", *joining_names]:
+            listed = select_listed_hosts(config, joining_names, name, SUBNET)
+            self.get_config_path(name).write_text(tomli_w.dumps(listed))
+
+    def get_config_path(self, host_name: str) -> Path:
+        group = self.topology.hosts.get(host_name)
+        return self.directory / f"cluster-{host_name}.toml" if group and group.joins else self.config_path
 
     def create_hosts(self) -> dict[str, Host]:
         generator = random.Random(f"{self.scenario.seed} clocks")
@@ -131,7 +140,7 @@ class Cluster:
         host = self.hosts[name]
         config = make_host_config(name, self.topology.hosts[name], host.address, host.directory)
         writer_cpus = self.placements[f"{name}/publisher"].own_cpus + self.placements[f"{name}/receiver"].own_cpus
-        config.update(zip(("writer_cpu", "sender_cpu", "mirror_cpu"), writer_cpus))
+        config.update(zip(list_writer_cpu_keys(self.topology.hosts[name]), writer_cpus))
         config.update(zip(("recovery_cpu",), self.placements[f"{name}/recovery"].own_cpus))
         return config
 
@@ -151,7 +160,8 @@ class Cluster:
         elif plan.role == "feeder" or (plan.role == "publisher" and not self.is_udp_feed):
             command = [*self.make_feeder_command(plan), *recording]
         else:
-            command = [self.get_program("furlong"), plan.role, str(self.config_path), f"--host={plan.host_name}"]
+            program = self.get_program("furlong_later" if plan.name in self.upgraded_processes else "furlong")
+            command = [program, plan.role, str(self.get_config_path(plan.host_name)), f"--host={plan.host_name}"]
         return host.wrap_command(command)
 
     def make_tap_command(self, host_name: str, incarnation: Incarnation) -> list[str]:
@@ -204,6 +214,8 @@ class Cluster:
             command.append("--remote")
         if self.samples_delivery_times(plan):
             command.append("--sample-delivery-times")
+        if self.scenario.cluster.get("book_depth"):  # One update in 256 adds a record of 48 bytes.
+            command.append(f"--reserved-record-bytes={self.trace.update_count // 4}")
         if self.trace.duration_ns > 30 * SECOND_NS or len(self.readers) > MANY_READERS_COUNT:
             command.append(f"--checkpoint-interval-ns={SECOND_NS}")
         if self.options.final_state_path is not None and plan is self.choose_final_state_reader():

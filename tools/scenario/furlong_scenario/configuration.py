@@ -27,6 +27,10 @@ def get_mtu(config: Config) -> int:
 def make_host_config(name: str, group: HostGroup, address: str, directory: Path) -> Config:
     config: Config = {"name": name, "address": address, "roles": group.roles, "idle": group.idle}
     config["directory"] = str(directory)
+    if group.site is not None:
+        config["site"] = group.site
+    if group.mirror_thread is False:
+        config["mirror_thread"] = False
     if group.ring_slots is not None:
         config["ring_slots"] = group.ring_slots
     return config
@@ -46,6 +50,16 @@ def make_cluster_config(
         feed = config.setdefault("feed", {})
         feed.update(zip(("line_a", "line_b"), lines), source="udp", sender_addresses=[sender_address])
     return config | {"hosts": hosts}
+
+
+def select_listed_hosts(config: Config, joining_names: Sequence[str], own_name: str, subnet: str) -> Config:
+    """Return one host's file, in which a subnet stands for the other hosts that join."""
+    hosts = [host for host in config["hosts"] if host["name"] == own_name or host["name"] not in joining_names]
+    sites = sorted({host.get("site", "") for host in config["hosts"] if host["name"] in joining_names})
+    if len(sites) > 1:
+        raise ScenarioError("hosts.joins: the hosts that join must be of one site")
+    pools = [{"name": "joining", "subnet": subnet} | ({"site": site} if site else {}) for site in sites]
+    return config | {"hosts": hosts + pools}
 
 
 def choose_symbols(reader: ReaderGroup, symbols: list[str], generator: random.Random) -> list[str]:

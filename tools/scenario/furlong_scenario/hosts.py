@@ -13,6 +13,7 @@ from .system import CLONE_NEWNET, CLONE_NEWTIME, SECOND_NS, call_libc, mount_tmp
 
 FIRST_ADDRESS = IPv4Address("10.70.0.1")
 PREFIX_LENGTH = 16
+SUBNET = f"{FIRST_ADDRESS - 1}/{PREFIX_LENGTH}"
 LINK_BURST_BYTES = 256 << 10  # Above the size of a batch of datagrams, which therefore stays whole.
 LINK_QUEUE_DURATION = "10ms"
 

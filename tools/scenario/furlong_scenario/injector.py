@@ -79,6 +79,8 @@ class Injector:
         )
         destinations = fault.targets if get_direction(series) == "in" else (*fault.targets, *fault.peers)
         event.readers = None if event.disturbs_publisher else self.list_readers(destinations)
+        if event.readers is not None and "link" in series.traffic:
+            event.readers |= self.list_readers(self.topology.list_remote_hosts())
         if len(fault.targets) < len(self.topology.hosts):
             event.targeted_readers = self.list_readers(fault.targets)
         await sleep_until(start_ns)
@@ -121,7 +123,9 @@ class Injector:
             event.disturbs_publisher and (active_host is None or active_host in writer_hosts)
         )
         event.readers = None if is_source_affected or not has_server else event.targeted_readers
-        is_stopped = series.kind in ("kill", "restart", "wipe") or (
+        if event.readers is not None and {plan.host_name for plan in plans} & {*self.topology.list_hosts("gateway")}:
+            event.readers = event.readers | self.list_readers(self.topology.list_remote_hosts())
+        is_stopped = series.kind in ("kill", "restart", "upgrade", "wipe") or (
             series.kind == "pause" and series.duration_ns >= FAILOVER_LIMIT_NS
         )
         event.stops_active_publisher = active_host in writer_hosts and has_standby and has_server and is_stopped
@@ -170,8 +174,11 @@ class Injector:
     async def stop_processes(self, fault: Fault, processes: Sequence[Process]) -> None:
         for process in processes:
             process.hold_count += 1
-            # After SIGTERM a reader or a feeder would write the record of a finished run.
-            if fault.series.kind == "restart" and process not in (*self.cluster.readers, *self.cluster.feeders):
+            if fault.series.kind == "upgrade":
+                self.cluster.upgraded_processes ^= {process.name}
+            # After SIGTERM a reader or a UDP feeder would write the record of a finished run.
+            is_daemon = self.topology.processes[process.name].role not in ("reader", "feeder")
+            if fault.series.kind in ("restart", "upgrade") and is_daemon:
                 process.terminate()
             else:
                 process.kill()

@@ -26,11 +26,13 @@ from .time_map import FAMILY_NUMBERS, add_intervals
 from .topology import FEED_HOST
 
 FORWARDED_MARK = 0xFFFF_FFFF  # Other packets have mark 0 or their serial number.
+LINK_MARK = FORWARDED_MARK - 1  # After the delay between two sites.
 SERIAL_BIT_COUNT = 22  # At the egress, the mark's higher bits are the index of the destination.
 PROBABILITY_SCALE = 1_000_000
 ETHERNET_HEADER_BYTES = 14  # Counters at an egress hook include it.
 RECOVERY_PORT_OFFSET = 3
 FEED_PORT_OFFSETS = (10, 11)  # Lines A and B.
+LINK_PORT_OFFSET = 2000
 EPHEMERAL_PORTS = "32768-60999"  # Of a new network namespace. The feed's repairs and clock probes use them.
 
 
@@ -141,6 +143,7 @@ class LinkFaults:
         ports = {
             "live": f"{self.base_port}",
             "recovery": f"{self.base_port + 1}-{self.base_port + 4}",
+            "link": f"{self.base_port + LINK_PORT_OFFSET}-{self.base_port + LINK_PORT_OFFSET + 4}",
             "feed": ", ".join([*(str(self.base_port + offset) for offset in FEED_PORT_OFFSETS), EPHEMERAL_PORTS]),
         }
         match = f"udp dport {{ {', '.join(ports[kind] for kind in set(traffic))} }}"
@@ -212,7 +215,7 @@ class LinkFaults:
         )
         egress_hooks = [
             f'chain {host.port_name} {{ type filter hook egress device "{host.port_name}" priority 0; '
-            f"meta mark != 0 meta mark != {FORWARDED_MARK} "
+            f"meta mark != 0 meta mark < {LINK_MARK} "
             f"meta mark set meta mark | {host.index << SERIAL_BIT_COUNT} meta time vmap @schedule; }}"
             for name, host in self.hosts.items()
             if any(name in rule.destinations for rule in egress_rules.values())

@@ -140,7 +140,7 @@ class Process:
             await self._exit_event.wait()
 
     def _map_words(self) -> memoryview | None:
-        if self._words is None and self._child is not None and self.incarnations[-1].record_path.exists():
+        if self._words is None and self.process_id is not None and self.incarnations[-1].record_path.exists():
             with self.incarnations[-1].record_path.open("r+b") as file:
                 self._words = memoryview(mmap.mmap(file.fileno(), CONTROL_BYTES)).cast("q")
         return self._words

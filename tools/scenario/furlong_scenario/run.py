@@ -17,6 +17,7 @@ from .measurements import measure_network, measure_processes, record_feed_overfl
 from .processes import FEEDER_FINISHED, FEEDER_READY, READER_LIVE, Process, Word
 from .scenario import Scenario
 from .schedule import Fault, schedule_faults
+from .site_link import SiteNetwork, summarize_sites
 from .system import MILLISECOND_NS, SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, mount_tmpfs
 from .topology import plan_topology
 from .trace import prepare_trace
@@ -41,10 +42,10 @@ async def wait_until_each(
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
-def start_forwarders(cluster: Cluster, link_faults: LinkFaults) -> None:
-    for index, arguments in enumerate(link_faults.create_diversions()):
+def start_forwarders(cluster: Cluster, network: LinkFaults | SiteNetwork, name: str = "forwarder") -> None:
+    for index, arguments in enumerate(network.create_diversions()):
         command = [cluster.get_program("furlong_impairment"), *arguments]
-        Process(f"forwarder{index}", cluster.directory, lambda _: command, cluster.record_crash).start()
+        Process(f"{name}{index}", cluster.directory, lambda _: command, cluster.record_crash).start()
 
 
 async def start_processes(cluster: Cluster, faults: Sequence[Fault]) -> None:
@@ -117,6 +118,9 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
         cluster.scenario.seed,
     )
     start_forwarders(cluster, link_faults)
+    sites = SiteNetwork(cluster.topology, cluster.hosts, cluster.scenario.link)
+    start_forwarders(cluster, sites, "link")
+    sites.load_ruleset()
     await start_processes(cluster, faults)
     cluster.update_local_host()
     first_usage = sample_resource_usage(cluster)
@@ -125,6 +129,7 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     link_faults.load_ruleset()
 
     first_publishers = sample_publishers(cluster)
+    sites.start_measurement()
     injector = Injector(cluster, get_wall_clock_offset_ns())
     cluster.start_time_ns = get_time_ns() + START_LEAD_NS
     for feeder in cluster.feeders:
@@ -141,6 +146,7 @@ async def run_workload(cluster: Cluster, faults: Sequence[Fault]) -> tuple[Injec
     update_count = read_update_count(cluster)
     traffic = measure_publisher_traffic(cluster, first_publishers, update_count)
     traffic |= measure_received_fraction(cluster, update_count)
+    traffic |= sites.measure_traffic(traffic.get("live_bytes_per_update", 0) * update_count)
     feed_end.set()
     await overflow_task
     byte_counts = link_faults.read_byte_counts()
@@ -181,4 +187,6 @@ def run_scenario(scenario: Scenario, options: RunOptions) -> Report:
         network_set_up_ns = get_time_ns() - set_up_start_ns
         injector, measurements = asyncio.run(run_workload(cluster, faults))
         os.sched_setaffinity(0, cpus)
-        return run_checker(cluster, injector.events) | measurements | {"network_set_up_ns": network_set_up_ns}
+        report = run_checker(cluster, injector.events)
+        report |= summarize_sites(report["readers"], topology.list_remote_hosts())
+        return report | measurements | {"network_set_up_ns": network_set_up_ns}

@@ -32,6 +32,7 @@ KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "slow": {"processes", "update_delay", "run_fraction"},
     "kill": {"processes", "restart"},
     "restart": {"processes"},
+    "upgrade": {"processes"},
     "start_late": {"processes"},
     "wipe": {"hosts"},
     "feed_gap": set(),
@@ -43,7 +44,7 @@ KEYS_BY_FAULT_KIND: dict[str, set[str]] = {
     "reorder": LINK_KEYS | {"probability", "delay"},
     "duplicate": LINK_KEYS | {"probability"},
 }
-TIMING_KEYS = {"kind", "at", "at_update", "duration", "every", "random", "count", "until", "choose"}
+TIMING_KEYS = {"kind", "at", "at_update", "duration", "every", "random", "count", "until", "choose", "partitions"}
 Table = dict[str, Any]
 
 
@@ -70,13 +71,23 @@ class Model(BaseModel):
     @root_validator(pre=True)
     def convert_values(cls, table: Table) -> Table:
         for key in table.keys() & cls.__fields__.keys():  # Pydantic would truncate 1.5 and accept true and "1".
-            field_type = cls.__fields__[key].type_
+            field_type = cls.__fields__[key].outer_type_
             for number_type, accepted_types in ((int, (int,)), (float, (int, float))):
                 is_number = isinstance(field_type, type) and issubclass(field_type, number_type)
                 if is_number and field_type is not StrictBool and type(table[key]) not in accepted_types:
                     raise ValueError(f"{key} = {table[key]!r}: expected type {number_type.__name__}")
         keys = [key for key in table if f"{key}_ns" in cls.__fields__]
         return table | {key: parse_duration_ns(key, table[key]) for key in keys}
+
+
+class Peak(Model):
+    at_ns: int = Field(gt=0)
+    duration_ns: int = Field(gt=0)
+    rate: float = Field(gt=0, le=1e9)
+
+    @property
+    def end_ns(self) -> int:
+        return self.at_ns + self.duration_ns
 
 
 class Workload(Model):
@@ -86,8 +97,10 @@ class Workload(Model):
     burst_rate: float = Field(0, ge=0, le=1e9)
     burst_duration_ns: int = Field(100 * MILLISECOND_NS, gt=0)
     burstiness: float = Field(0, ge=0, le=0.9)
+    min_opening_rate: float = Field(2e6, ge=1, le=1e9)
     zipf_exponent: float = Field(1, ge=0, le=4)
     updates_per_instant: int = Field(1, ge=1, le=1_000_000)
+    traffic: Literal["market", "definitions", "statuses", "wide_quotes"] = "market"
     symbol_moves_per_second: float = Field(0, ge=0, le=1e6)
     burst_period_ns: int = Field(SECOND_NS, gt=0)
     trace_duration_ns: int = Field(SECOND_NS, gt=0)
@@ -98,6 +111,26 @@ class Workload(Model):
     input: Literal["api", "udp", "multicast"] = "api"
     feed_repair: StrictBool = True
     unpaced: StrictBool = False
+    symbol_root: StrictStr = "SYM"
+    peaks: list[Peak] = []
+
+    @root_validator(skip_on_failure=True)
+    def check_peaks(cls, fields: Table) -> Table:
+        times_ns = [time_ns for peak in fields["peaks"] for time_ns in (peak.at_ns, peak.end_ns)]
+        end_ns = min(fields["trace_duration_ns"], fields["duration_ns"])
+        if times_ns and (fields["burst_rate"] or times_ns + [end_ns] != sorted({*times_ns, end_ns})):
+            raise ValueError("peaks: expected no burst_rate, and ascending times below duration and trace_duration")
+        return fields
+
+
+class Subscription(Model):
+    partition: int = Field(ge=0)
+    at_ns: int = 0
+    until_ns: int = 0  # 0: never.
+
+    @property
+    def is_timed(self) -> bool:
+        return bool(self.at_ns or self.until_ns)
 
 
 class ReaderGroup(Model):
@@ -110,6 +143,7 @@ class ReaderGroup(Model):
     max_symbols: int = Field(0, ge=0)
     replay_until_lapped: StrictBool = False
     conflate: StrictBool = False
+    subscriptions: list[Subscription] = []  # Empty: each partition has its own readers.
 
     @root_validator(skip_on_failure=True)
     def check_subscription(cls, fields: Table) -> Table:
@@ -129,10 +163,13 @@ class ReaderGroup(Model):
 class HostGroup(Model):
     name: StrictStr
     count: int | None = Field(None, ge=1, le=MAX_HOST_COUNT)
-    roles: list[Literal["publisher", "recovery", "relay"]] = []
+    roles: list[Literal["publisher", "recovery", "relay", "gateway"]] = []
+    site: StrictStr | None = None
+    joins: StrictBool = False  # Only its own configuration file lists it.
     idle: Literal["spin", "sleep"] = "spin"
     ring_slots: int | None = None
-    mirror_thread: StrictBool = False
+    mirror_thread: StrictBool | None = None
+    writer_threads: int = Field(1, ge=1, le=64)
     send_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
     receive_bytes_per_second: float | None = Field(None, ge=1e5, le=1e10)
     readers: list[ReaderGroup] = []
@@ -141,6 +178,8 @@ class HostGroup(Model):
     def check_name(cls, fields: Table) -> Table:
         if not NAME_PATTERN.fullmatch(fields["name"]) or fields["name"] == "feed":
             raise ValueError(f'name = {fields["name"]!r}: expected {NAME_PATTERN.pattern}, other than "feed"')
+        if "gateway" in fields["roles"] and "recovery" not in fields["roles"]:
+            fields["roles"] = [*fields["roles"], "recovery"]
         return fields
 
 
@@ -157,13 +196,14 @@ class FaultSeries(Model):
     until_ns: int | None = None
     choose: int | None = Field(None, ge=1)
     processes: list[StrictStr] = []
+    partitions: list[int] = []  # Those whose publishers, feeders and readers it concerns. Empty: all.
     restart: StrictBool = True
     update_delay_ns: int = 0
     run_fraction: float = Field(0.1, gt=0, lt=1)
     hosts: list[StrictStr] = []
     peers: list[StrictStr] = []
     direction: Literal["in", "out", "both"] | None = None
-    traffic: list[Literal["live", "recovery", "feed"]] = ["live", "recovery"]
+    traffic: list[Literal["live", "recovery", "feed", "link"]] = ["live", "recovery"]
     group: IPv4Address | None = None
     probability: float = Field(1, gt=0, le=1)
     correlated: StrictBool = False
@@ -184,7 +224,7 @@ class FaultSeries(Model):
         required_keys = keys & {"processes", "hosts"}
         if kind == "rate_limit" and ("bytes_per_second" in table) == ("rate_factor" in table):
             raise ValueError("kind = 'rate_limit' requires exactly one of the keys bytes_per_second and rate_factor")
-        if kind not in ("kill", "restart", "wipe", "start_late"):
+        if kind not in ("kill", "restart", "upgrade", "wipe", "start_late"):
             required_keys.add("duration")
         for key in required_keys:
             if not table.get(key):
@@ -242,6 +282,23 @@ class Streams(Model):
         return fields
 
 
+class SiteLink(Model):
+    """Between the gateways of two sites, in each direction."""
+
+    delay_ns: int = 0
+    loss_probability: float = Field(0, ge=0, lt=1)
+
+
+class Partitions(Model):
+    """Divides the stream, with the scenario's publishers for each partition."""
+
+    count: int = Field(ge=1, le=64)
+    hot_share: float | None = Field(None, gt=0, lt=1)  # Partition 0's part of each burst and peak.
+    spinning_count: int = Field(64, ge=0)  # The publishers, feeders and readers of the others sleep.
+    standby_count: int = Field(64, ge=1)  # The others have only one publisher, of the last group.
+    udp_count: int = Field(64, ge=1)  # The others have linked handlers, whatever the workload's input is.
+
+
 class Limit(Model):
     min: float | None = None
     max: float | None = None
@@ -254,10 +311,12 @@ class Scenario(Model):
     workload: Workload = Field(default_factory=lambda: Workload.parse_obj({}))
     cluster: Table = {}
     hosts: list[HostGroup]
+    link: SiteLink = Field(default_factory=lambda: SiteLink.parse_obj({}))
     faults: list[FaultSeries] = []
     publisher_comparison: PublisherComparison | None = None
     rate_search: RateSearch | None = None
     streams: Streams | None = None
+    partitions: Partitions | None = None
     requirements: dict[str, Limit] = {}
     targets: dict[str, Limit] = {}
 
@@ -266,6 +325,12 @@ class Scenario(Model):
         readers = [reader for group in fields["hosts"] for reader in group.readers]
         if fields["workload"].symbol_moves_per_second and not all(reader.max_symbols for reader in readers):
             raise ValueError("workload.symbol_moves_per_second requires max_symbols for every reader")
+        return fields
+
+    @root_validator(skip_on_failure=True)
+    def check_hosts_of_streams(cls, fields: Table) -> Table:
+        if fields["streams"] and any(group.site or group.joins for group in fields["hosts"]):
+            raise ValueError("a scenario with [streams] accepts neither hosts.site nor hosts.joins")
         return fields
 
 
@@ -314,8 +379,7 @@ def find_scenario_path(name: str) -> Path:
 
 def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
     try:
-        with path.open("rb") as file:
-            document = tomllib.load(file)
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except (OSError, ValueError) as error:
         raise ScenarioError(f"{path}: {error}") from None
     for override in overrides:

@@ -3,7 +3,8 @@
 import asyncio
 import os
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from itertools import chain
 from pathlib import Path
 
 import tomli_w
@@ -31,7 +32,7 @@ from .scenario import Scenario
 from .schedule import Fault, schedule_faults
 from .system import SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns
 from .topology import ProcessPlan, Topology, plan_topology
-from .trace import prepare_trace
+from .trace import Trace, prepare_trace
 
 IDLE_RATE = 10
 SUMMED_KEYS = """
@@ -92,6 +93,8 @@ class StreamCluster(Cluster):
     def __init__(
         self,
         scenario: Scenario,
+        topology: Topology,
+        trace: Trace,
         options: RunOptions,
         directory: Path,
         earlier: Sequence["StreamCluster"],
@@ -105,10 +108,7 @@ class StreamCluster(Cluster):
             Placement, {name.removeprefix(prefix): item for name, item in placements.items() if name.startswith(prefix)}
         )
         self.config_path = directory / "cluster.toml"
-        directory /= self.stream
-        directory.mkdir()
-        trace = prepare_trace(scenario, options.binary_directory, directory)
-        super().__init__(scenario, plan_topology(scenario), trace, options, directory)
+        super().__init__(scenario, topology, trace, options, trace.path.parent)
         self.processes |= {
             name: self.first.processes[name] for name, plan in self.topology.processes.items() if is_shared(plan)
         }
@@ -146,28 +146,35 @@ def count_received_datagrams(clusters: Sequence[StreamCluster]) -> Counter[str]:
     return counts
 
 
-async def run_workload(clusters: Sequence[StreamCluster], faults: Sequence[Fault]) -> tuple[list[FaultEvent], Report]:
-    """A fault of a publisher or a reader is the first stream's."""
+async def run_workload(
+    clusters: Sequence[StreamCluster],
+    faults: Sequence[Sequence[Fault]],
+    sample_hosts: Callable[[], Awaitable[None]] | None = None,
+) -> tuple[list[list[FaultEvent]], Report]:
+    """Each cluster has its own faults, and the first also those of links. sample_hosts runs during the workload."""
     first = clusters[0]
     link_faults = LinkFaults(
-        [fault for fault in faults if fault.series.is_link_fault], first.hosts, first.base_port, first.scenario.seed
+        [fault for fault in faults[0] if fault.series.is_link_fault], first.hosts, first.base_port, first.scenario.seed
     )
     start_forwarders(first, link_faults)
-    await asyncio.gather(*(start_processes(cluster, faults if cluster is first else ()) for cluster in clusters))
+    await asyncio.gather(*map(start_processes, clusters, faults))
     link_faults.load_ruleset()
     first_counts = count_received_datagrams(clusters)
     first_usage = sample_resource_usage(first)
-    injector = Injector(first, get_wall_clock_offset_ns())
+    wall_clock_offset_ns = get_wall_clock_offset_ns()
+    injectors = [Injector(cluster, wall_clock_offset_ns) for cluster in clusters]
     start_time_ns = get_time_ns() + START_LEAD_NS
     for cluster in clusters:
         cluster.start_time_ns = start_time_ns
         for feeder in cluster.feeders:
             feeder.write_word(Word.START_TIME_NS, start_time_ns)
-    link_faults.start_schedule(start_time_ns + injector.wall_clock_offset_ns)
-    await injector.inject_faults(faults)
-    await sleep_until(start_time_ns + max((fault.end_ns for fault in faults), default=0))
-    for cluster in clusters:
+    link_faults.start_schedule(start_time_ns + wall_clock_offset_ns)
+    await asyncio.gather(*map(Injector.inject_faults, injectors, faults), *([sample_hosts()] if sample_hosts else []))
+    await sleep_until(start_time_ns + max((fault.end_ns for fault in chain(*faults)), default=0))
+    for cluster, injector in zip(clusters, injectors):
         await wait_for_feed_end(cluster)
+        if cluster.options.may_overload:
+            injector.log_event(FaultEvent("overload", (), start_time_ns, get_time_ns()))
         await wait_for_readers(cluster)
     last_usage = sample_resource_usage(first)
     datagram_count = max((count_received_datagrams(clusters) - first_counts).values(), default=0)
@@ -175,7 +182,7 @@ async def run_workload(clusters: Sequence[StreamCluster], faults: Sequence[Fault
     await stop_processes(first, list({process for cluster in clusters for process in cluster.processes.values()}))
     report = measure_processes(first, first_usage, last_usage)
     report["receiver_datagram_rate"] = datagram_count * SECOND_NS / (last_usage.time_ns - first_usage.time_ns)
-    return injector.events, report
+    return [injector.events for injector in injectors], report
 
 
 def select_shared_events(first: Cluster, events: Sequence[FaultEvent]) -> list[FaultEvent]:
@@ -232,11 +239,17 @@ def run_streams(scenario: Scenario, options: RunOptions) -> Report:
         placements = place_processes(topology) if options.is_pinned else {}
         clusters: list[StreamCluster] = []
         for part in parts:
-            clusters.append(StreamCluster(part, options, directory, clusters, placements))
+            part_directory = directory / f"stream{len(clusters) + 1}"
+            part_directory.mkdir()
+            trace = prepare_trace(part, options.binary_directory, part_directory)
+            clusters.append(StreamCluster(part, plan_topology(part), trace, options, directory, clusters, placements))
         write_config(clusters, directory)
         first = clusters[0]
         faults = schedule_faults(first.scenario, first.topology, first.trace.duration_ns, first.trace.update_times_ns)
-        events, measurements = asyncio.run(run_workload(clusters, faults))
+        # A fault of a publisher or a reader is the first stream's.
+        cluster_faults = [faults if cluster is first else [] for cluster in clusters]
+        cluster_events, measurements = asyncio.run(run_workload(clusters, cluster_faults))
+        events = cluster_events[0]
         os.sched_setaffinity(0, cpus)
         shared_events = select_shared_events(first, events)
         reports = [run_checker(cluster, events if cluster is first else shared_events) for cluster in clusters]

@@ -3,14 +3,15 @@
 import bisect
 import itertools
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
 from .report import Report
 
 SUMMARY_KEYS = """
-    stream_count host_count reader_count published_count published_rate burst_rate max_rate
+    peak_live_fraction join_max_ns received_bytes_ratio receiver_cpu_ns_ratio receiver_resident_bytes_ratio
+    stream_count partition_count host_count reader_count published_count published_rate burst_rate max_rate
     fault_count gap_count snapshot_count
     local_p50_ns local_p999_ns local_worst_p999_ns local_burst_p999_ns
     remote_p50_ns remote_p999_ns remote_worst_p999_ns remote_burst_p999_ns noise_floor_p999_ns
@@ -21,8 +22,10 @@ SUMMARY_KEYS = """
     max_fresh_age_ns max_age_ns late_fresh_fraction recovery_p50_ns recovery_max_ns blind_reader_seconds
     publisher_rate_ratio publisher_latency_ratio publisher_control_latency_ratio publisher_unpaced_rate_ratio
     live_bytes_per_update publisher_sent_bytes_per_update max_host_received_fraction
+    link_stream_ratio stray_site_bytes home_site_gap_count home_site_worst_p50_ns home_site_worst_p999_ns
+    remote_site_gap_count remote_site_min_live_fraction remote_site_worst_p50_ns remote_site_worst_p999_ns
     distinct_lost_bytes repair_amplification socket_buffer_drop_count
-    epoch_count failover_max_ns other_hosts_failover_p50_ns other_hosts_failover_max_ns
+    epoch_count failover_max_ns other_hosts_failover_p50_ns other_hosts_failover_max_ns other_hosts_failover_gap_count
     feed_updates_lost receiver_max_resident_bytes reader_max_memory_bytes
     data_path_allocation_count violation_count
 """.split()
@@ -38,6 +41,7 @@ HISTOGRAM_TITLES = {
     "noise_floor": "Delay in an empty spin loop",
     "recovery": "End of a fault to live",
 }
+FAILOVER_COLUMNS = ("failover", "readers", "count", "min", "p50", "p90", "p99", "max", "gaps")
 MAX_PRINTED_VIOLATION_COUNT = 10
 BAR_WIDTH = 50
 TICKS_PER_HALF_DISTANCE = 5
@@ -106,6 +110,21 @@ def format_histogram(title: str, histogram: Report) -> list[str]:
     return lines
 
 
+def format_failovers(report: Report) -> list[str]:
+    """Return the distribution of the time until the last reader was live, by kind of fault and group of hosts."""
+    groups: dict[tuple[str, str], list[Report]] = defaultdict(list)
+    for failover, hosts in itertools.product(report.get("failovers", []), ("other_hosts", "failed_host")):
+        if hosts in failover:
+            groups[failover["name"].split()[0], hosts].append(failover[hosts])
+    rows: list[tuple[str, ...]] = [FAILOVER_COLUMNS] if groups else []
+    for (kind, hosts), entries in sorted(groups.items()):
+        times_ns = sorted(entry["duration_ns"] for entry in entries)
+        indexes = (min(len(times_ns) * percent // 100, len(times_ns) - 1) for percent in (0, 50, 90, 99, 100))
+        durations = (format_duration(times_ns[index]) for index in indexes)
+        rows.append((kind, hosts, str(len(entries)), *durations, str(sum(entry["gap_count"] for entry in entries))))
+    return [f"  {kind:10}{hosts:12}" + "".join(f"{cell:>9}" for cell in cells) for kind, hosts, *cells in rows]
+
+
 def format_summary(report: Report, has_histograms: bool) -> str:
     lines = []
     for name, histogram in list_histograms(report).items() if has_histograms else ():
@@ -115,6 +134,8 @@ def format_summary(report: Report, has_histograms: bool) -> str:
     for key, value, target in list_summary_rows(report):
         verdict = f"  target {format_limits(target)}: {'met' if target['is_met'] else 'MISSED'}" if target else ""
         lines.append(f"  {key:32}{value:>14}{verdict}")
+    if failover_lines := format_failovers(report):
+        lines += ["", *failover_lines]
     for violation in report["violations"][:MAX_PRINTED_VIOLATION_COUNT]:
         lines.append(escape_text("VIOLATION {promise} {rule} {reader}: {message}".format(**violation)))
     lines.append(f"FAILED: {report['violation_count']} violations" if report["violation_count"] else "PASSED")

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
-from .scenario import MAX_HOST_COUNT, HostGroup, ReaderGroup, Scenario, parse_duration_ns
+from .scenario import MAX_HOST_COUNT, HostGroup, ReaderGroup, Scenario, Table, parse_duration_ns
 from .system import MILLISECOND_NS, ScenarioError
 
 FEED_HOST = "feed"
@@ -34,6 +34,11 @@ class Topology:
     def list_hosts(self, role: str) -> list[str]:
         return [name for name, group in self.hosts.items() if role in group.roles]
 
+    def list_remote_hosts(self) -> list[str]:
+        """Those of the sites without a publisher."""
+        home_site = self.hosts[self.list_hosts("publisher")[0]].site
+        return [name for name, group in self.hosts.items() if group.site != home_site]
+
     def list_processes(self, role: Role) -> list[ProcessPlan]:
         return [process for process in self.processes.values() if process.role == role]
 
@@ -51,13 +56,15 @@ def is_server_spinning(host_name: str, hosts: Mapping[str, HostGroup]) -> bool:
     )
 
 
+def list_writer_cpu_keys(group: HostGroup) -> list[str]:
+    """One for each polling thread of the host's publisher or receiver."""
+    return ["writer_cpu"] + ["sender_cpu"] * ("publisher" in group.roles) + ["mirror_cpu"] * bool(group.mirror_thread)
+
+
 def plan_processes(host_name: str, group: HostGroup, has_spinning_server: bool) -> list[ProcessPlan]:
     spin_count = int(group.idle == "spin")
-    if "publisher" in group.roles:
-        thread_count = 3 if group.mirror_thread else 2
-        processes = [ProcessPlan(f"{host_name}/publisher", host_name, "publisher", thread_count * spin_count)]
-    else:
-        processes = [ProcessPlan(f"{host_name}/receiver", host_name, "receiver", spin_count)]
+    role: Role = "publisher" if "publisher" in group.roles else "receiver"
+    processes = [ProcessPlan(f"{host_name}/{role}", host_name, role, len(list_writer_cpu_keys(group)) * spin_count)]
     if "publisher" in group.roles or "recovery" in group.roles:
         processes.append(ProcessPlan(f"{host_name}/recovery", host_name, "recovery", int(has_spinning_server)))
     readers = [reader for reader in group.readers for _ in range(reader.count)]
@@ -69,7 +76,10 @@ def plan_processes(host_name: str, group: HostGroup, has_spinning_server: bool) 
 
 def plan_topology(scenario: Scenario) -> Topology:
     hosts: dict[str, HostGroup] = {}
+    has_mirror = "mirror_group" in scenario.cluster.get("network", {})
     for group in scenario.hosts:
+        if has_mirror and group.idle == "spin" and group.mirror_thread is None and not scenario.streams:
+            group = group.copy(update={"mirror_thread": True})  # The product's default.
         for name in [group.name] if group.count is None else [f"{group.name}{index}" for index in range(group.count)]:
             if name in hosts:
                 raise ScenarioError(f"hosts: two hosts have the name {name!r}")
@@ -98,9 +108,15 @@ def get_takeover_timeout_ns(scenario: Scenario) -> int:
     return min(max(get_max_age_ns(scenario) // 2, MIN_DEFAULT_TAKEOVER_TIMEOUT_NS), 50 * MILLISECOND_NS)
 
 
-def get_max_age_ns(scenario: Scenario) -> int:
+def get_site_max_age_ns(cluster: Table, site: str | None) -> int:
+    """`cluster` has the keys of a configuration file."""
+    table: Table = next((entry for entry in cluster.get("sites", []) if entry.get("name") == site), {})
+    return parse_duration_ns("cluster.max_age", table.get("max_age", cluster.get("max_age", "1ms")))
+
+
+def get_max_age_ns(scenario: Scenario, site: str | None = None) -> int:
     try:
-        return parse_duration_ns("cluster.max_age", scenario.cluster.get("max_age", "1ms"))
+        return get_site_max_age_ns(scenario.cluster, site)
     except ValueError as error:
         raise ScenarioError(str(error)) from None
 
@@ -114,13 +130,17 @@ def scale_down(scenario: Scenario, core_count: int) -> tuple[Scenario, str]:
     scaled = scenario.copy(deep=True)
     for group in scaled.hosts:
         group.idle = "sleep"
+        group.mirror_thread = None
         if group.count is not None:
             group.count = min(group.count, 2 * core_count)
         for reader in group.readers:
             reader.wait = "sleep"
             reader.count = min(reader.count, 2 * core_count)
     workload = scaled.workload
-    rate_factor = min(1.0, SCALED_RATE_PER_CORE * core_count / max(workload.rate, workload.burst_rate))
+    peak_rates = [peak.rate for peak in workload.peaks if peak.duration_ns >= SCALED_MAX_AGE_NS]
+    rate_factor = min(1.0, SCALED_RATE_PER_CORE * core_count / max(workload.rate, workload.burst_rate, *peak_rates))
+    for peak in workload.peaks:
+        peak.rate *= rate_factor
     workload.rate *= rate_factor
     workload.burst_rate *= rate_factor
     workload.instruments = min(workload.instruments, SCALED_INSTRUMENTS_PER_CORE * core_count)

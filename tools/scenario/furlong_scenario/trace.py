@@ -4,7 +4,7 @@ import json
 from dataclasses import dataclass
 from pathlib import Path
 
-from .scenario import Scenario
+from .scenario import Scenario, Workload
 from .symbol_moves import MOVING_SYMBOL, insert_symbol_moves
 from .system import ScenarioError, run_command
 
@@ -33,17 +33,32 @@ def has_prefix(path: str, prefix: bytes) -> bool:
         raise ScenarioError(f"feed={path}: {error.strerror}") from None
 
 
+def list_retiming_points(workload: Workload) -> list[tuple[int, int]]:
+    """Return the times of a feed at the constant rate, with the times that make the peaks of it. Empty without any."""
+    points_ns, excess_ns = [], 0
+    for peak in workload.peaks:
+        points_ns.append((peak.at_ns + excess_ns, peak.at_ns))
+        excess_ns += round(peak.duration_ns * (peak.rate / workload.rate - 1))
+        points_ns.append((peak.end_ns + excess_ns, peak.end_ns))
+    return points_ns and [*points_ns, (workload.trace_duration_ns + excess_ns, workload.trace_duration_ns)]
+
+
 def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> None:
     workload = scenario.workload
     convert = [str(binary_directory / "furlong"), "convert", "--fixed-records"]
+    if book_depth := scenario.cluster.get("book_depth"):
+        convert.append(f"--book-depth={book_depth}")
     if workload.refresh_cycle_ns and not (workload.feed and has_prefix(workload.feed, BINARY_FEED_MAGIC)):
         convert.append(f"--refresh-cycle={workload.refresh_cycle_ns}ns")
     if workload.feed is None:
+        points_ns = list_retiming_points(workload)
         generator_options = {
             "seed": scenario.seed,
             "instrument-count": workload.instruments,
-            "duration": f"{workload.trace_duration_ns}ns",
+            "symbol-root": workload.symbol_root,
+            "duration": f"{points_ns[-1][0] if points_ns else workload.trace_duration_ns}ns",
             "rate": workload.rate,
+            "min-opening-rate": workload.min_opening_rate,
             "burst-rate": workload.burst_rate,
             "burst-period": f"{workload.burst_period_ns}ns",
             "burst-duration": f"{workload.burst_duration_ns}ns",
@@ -54,6 +69,11 @@ def write_feed_file(scenario: Scenario, binary_directory: Path, path: Path) -> N
         run_command(
             [*convert, "--generate", str(path), *(f"--{key}={value}" for key, value in generator_options.items())]
         )
+        edit = [str(binary_directory / "furlong_scenario_feeder"), f"--feed={path}"]
+        if points_ns:
+            run_command([*edit, *(f"--retime={time_ns}" for point in points_ns for time_ns in point)])
+        if workload.traffic != "market":
+            run_command([*edit, f"--replace-traffic={workload.traffic}"])
         if workload.symbol_moves_per_second:
             insert_symbol_moves(path, workload)
     elif has_prefix(workload.feed, FIXED_RECORD_MAGIC):
@@ -75,8 +95,9 @@ def prepare_trace(scenario: Scenario, binary_directory: Path, directory: Path) -
     elif workload.fit_feed:
         speed = json.loads(run_command([*describe, *options]))["duration_ns"] / workload.duration_ns or 1
     options.append(f"--speed={speed}")
-    if workload.burst_rate > workload.rate and workload.feed is None:
-        options.append(f"--burst-min-rate={(workload.rate + workload.burst_rate) / 2 * workload.speed}")
+    burst_rate = min((peak.rate for peak in workload.peaks), default=workload.burst_rate)
+    if burst_rate > workload.rate and workload.feed is None:
+        options.append(f"--burst-min-rate={(workload.rate + burst_rate) / 2 * workload.speed}")
     indexes = [series.at_update for series in scenario.faults if series.at_update is not None]
     schedule_path = directory / "trace.schedule"
     describe += [f"--schedule={schedule_path}", *(f"--update-index={index}" for index in indexes)]

@@ -16,12 +16,12 @@ ChangeRecord make_empty_record(std::uint32_t handle_index) {
 }  // namespace
 
 bool ChangeSampler::add_change(const InstrumentState& state, const Change& change, std::uint64_t sequence,
-                               std::int64_t now_ns) {
+                               std::int64_t now_ns, std::uint64_t book_hash) {
   reserve(change.instrument.index + 1);
   ChangeRecord& record = instruments_[change.instrument.index];
   record.sequence = sequence;
   record.last_sequence = change.sequence;
-  record.state_hash = hash_state(record.handle_index, state, state.valid_fields);
+  record.state_hash = hash_state(record.handle_index, state, state.valid_fields) + book_hash;
   record.valid_fields = state.valid_fields;
   if (change.first_sequence > restart_sequence_) {
     if (record.update_count == 0) record.first_sequence = change.first_sequence;

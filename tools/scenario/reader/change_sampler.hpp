@@ -15,7 +15,8 @@ class ChangeSampler {
   explicit ChangeSampler(RecordAppender& records) : records_(records) {}
 
   // The state is as of `sequence`. Returns whether this change was recorded.
-  bool add_change(const InstrumentState& state, const Change& change, std::uint64_t sequence, std::int64_t now_ns);
+  bool add_change(const InstrumentState& state, const Change& change, std::uint64_t sequence, std::int64_t now_ns,
+                  std::uint64_t book_hash = 0);
   // Follows a snapshot or a feed gap at `sequence`.
   void restart_counts(std::uint64_t sequence, bool is_feed_gap);
   void reserve(std::uint32_t handle_count);

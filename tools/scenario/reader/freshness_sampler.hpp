@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "furlong/subscriber.hpp"
+#include "scenario/reader/partition_view.hpp"
 #include "scenario/records/record_file.hpp"
 
 namespace furlong::scenario {
@@ -16,7 +16,7 @@ class FreshnessSampler {
   explicit FreshnessSampler(RecordAppender& records) : records_(records) {}
 
   // Makes one fresh query, which begins at or after time_ns. Instrument and field rotate.
-  void query(const Subscriber& subscriber, std::int64_t time_ns);
+  void query(PartitionView& view, std::int64_t time_ns);
 
   // Gives the scheduled time of the first update that the latest answer did not include.
   void observe_next_update(std::int64_t scheduled_time_ns) noexcept {

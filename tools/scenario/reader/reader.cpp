@@ -43,7 +43,23 @@ void write_final_state(const Subscriber& subscriber, const std::string& path) {
   if (!file.flush()) throw_file_error("write", path);
 }
 
+void poll_subscriber(Subscriber& subscriber, Recorder& recorder, std::uint32_t min_query_count) {
+  recorder.begin_poll(min_query_count);
+  const std::uint64_t allocation_count = get_allocation_count();
+  const std::uint32_t instrument_count = subscriber.get_instrument_count();
+  const bool is_data_path = subscriber.poll(recorder) > 0 && !recorder.has_state_event() &&
+                            instrument_count == subscriber.get_instrument_count();
+  recorder.finish_poll(is_data_path ? get_allocation_count() - allocation_count : 0);
+}
+
 }  // namespace
+
+ReaderHeader make_reader_header(const ReaderOptions& options) {
+  return {.clock_offset_ns = options.clock_offset_ns,
+          .is_remote = options.is_remote ? 1 : 0,
+          .is_filtered = options.subscriber.symbols.empty() ? 0 : 1,
+          .is_conflating = options.subscriber.conflate ? 1 : 0};
+}
 
 void run_reader(const ReaderOptions& options) {
   const std::atomic<bool>& is_stop_requested = install_stop_flag();
@@ -51,12 +67,9 @@ void run_reader(const ReaderOptions& options) {
   pin_to_cpu(options.cpu);
   ScheduledTimes scheduled_times(options.schedule_path);
   Subscriber subscriber(options.subscriber);
-  RecordWriter<ReaderHeader> records(options.record_path, {.clock_offset_ns = options.clock_offset_ns,
-                                                           .is_remote = options.is_remote ? 1 : 0,
-                                                           .is_filtered = options.subscriber.symbols.empty() ? 0 : 1,
-                                                           .is_conflating = options.subscriber.conflate ? 1 : 0});
+  RecordWriter<ReaderHeader> records(options.record_path, make_reader_header(options), options.reserved_record_bytes);
   ReaderHeader& header = records.get_header();
-  Recorder recorder(subscriber, records, scheduled_times, options.checkpoint_interval_ns,
+  Recorder recorder(PartitionView(subscriber), records, scheduled_times, options.checkpoint_interval_ns,
                     options.samples_delivery_times);
   const bool is_sleeping = options.subscriber.wait_strategy == WaitStrategy::kSleep;
   // A spinning reader returns from wait often enough to query a stalled stream just before it becomes stale.
@@ -67,8 +80,11 @@ void run_reader(const ReaderOptions& options) {
     subscriber.wait(wait_timeout_ns);
     const bool is_after_pause = was_resumed.load(std::memory_order_relaxed) && was_resumed.exchange(false);
     const std::uint32_t regular_query_count = is_sleeping || sleep_ns > 0 ? 1 : 0;
-    recorder.poll(is_after_pause ? FreshnessSampler::kQuerySourceCount : regular_query_count);
+    poll_subscriber(subscriber, recorder, is_after_pause ? FreshnessSampler::kQuerySourceCount : regular_query_count);
   }
+  // Each poll delivers a change. Some remain only if the stream has not ended.
+  for (std::size_t count = subscriber.get_pending_change_count(); count != 0; --count)
+    poll_subscriber(subscriber, recorder, 0);
   recorder.finish();
   if (!options.final_state_path.empty()) write_final_state(subscriber, options.final_state_path);
   measure_noise_floor(options.noise_floor_ns, header.noise_floor);

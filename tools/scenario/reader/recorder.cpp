@@ -17,14 +17,14 @@ constexpr std::size_t kStatePrefetchDistance = 48;
 // The validity of a defined instrument that no feed gap has affected.
 std::uint8_t get_complete_fields(const InstrumentState& state) {
   return kDefinitionValid | kStatusValid | kVolumeValid | (state.quote_time_ns != 0 ? kQuoteValid : 0) |
-         (state.last_trade.price != kNoPrice ? kTradeValid : 0);
+         (state.last_trade.price != kNoPrice ? kTradeValid : 0) | (state.book_depth != 0 ? kBookValid : 0);
 }
 
 }  // namespace
 
-Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
+Recorder::Recorder(PartitionView view, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
                    std::int64_t checkpoint_interval_ns, bool samples_delivery_times)
-    : subscriber_(subscriber),
+    : view_(std::move(view)),
       records_(records),
       header_(records.get_header()),
       scheduled_times_(scheduled_times),
@@ -35,7 +35,7 @@ Recorder::Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, 
       last_poll_end_ns_(read_clock_ns()),
       previous_poll_ns_(last_poll_end_ns_) {}
 
-void Recorder::poll(std::uint32_t min_query_count) {
+void Recorder::begin_poll(std::uint32_t min_query_count) {
   clock_offset_ns_ = load_word(header_.clock_offset_ns);
   delay_per_update_ns_ = load_word(header_.delay_per_update_ns);
   late_limit_ns_ = load_word(header_.is_remote) != 0 ? kRemoteLateLimitNs : kLocalLateLimitNs;
@@ -43,23 +43,20 @@ void Recorder::poll(std::uint32_t min_query_count) {
   const std::uint32_t query_count = std::max(min_query_count, last_poll_end_ns_ >= next_query_ns_ ? 1U : 0U);
   for (std::uint32_t index = 0; index < query_count; ++index) {
     const std::int64_t now_ns = read_clock_ns();
-    freshness_.query(subscriber_, now_ns);
+    freshness_.query(view_, now_ns);
     ++header_.fresh_query_count;
     next_query_ns_ = now_ns + query_interval_ns_;
   }
-
-  const std::uint64_t allocation_count = get_allocation_count();
-  const std::uint32_t instrument_count = subscriber_.get_instrument_count();
   has_state_event_ = false;
-  const std::size_t update_count = subscriber_.poll(*this);
+}
+
+void Recorder::finish_poll(std::uint64_t data_path_allocation_count) {
   record_deadline();
-  if (subscriber_.get_epoch() > epoch_) append_continuation(subscriber_.get_epoch());
+  if (view_.get_epoch() > epoch_) append_continuation(view_.get_epoch());
   // A subscriber starts stale without a callback, and its time to blind counts from its first poll.
   if (!has_status_record_) append_status(Status::kStale);
   const EventTime time = time_pending_deliveries();
-  if (update_count > 0 && !has_state_event_ && instrument_count == subscriber_.get_instrument_count()) {
-    header_.data_path_allocation_count += get_allocation_count() - allocation_count;
-  }
+  header_.data_path_allocation_count += data_path_allocation_count;
 
   previous_poll_ns_ = last_poll_end_ns_;
   last_poll_end_ns_ = time.time_ns;
@@ -69,16 +66,13 @@ void Recorder::poll(std::uint32_t min_query_count) {
 
 void Recorder::finish() {
   if (subscriber_.is_conflating() && epoch_ != Epoch{}) {
-    // Each poll delivers a change. Some remain only if the stream has not ended.
-    for (std::size_t count = subscriber_.get_pending_change_count(); count != 0; --count) poll(0);
-    changes_.reserve(subscriber_.get_instrument_count());
-    if (subscriber_.get_pending_change_count() == 0) changes_.append_all(subscriber_.get_sequence());
+    changes_.reserve(view_.get_instrument_count());
+    if (subscriber_.get_pending_change_count() == 0) changes_.append_all(view_.get_sequence());
   }
   delivery_times_.append_to(records_);
   freshness_.flush();
   records_.append(MemoryRecord{read_clock_ns(), read_own_memory_bytes()});
-  append_state({time_pending_deliveries(), StateReason::kFinal, subscriber_.get_epoch(), subscriber_.get_sequence()},
-               {});
+  append_state({time_pending_deliveries(), StateReason::kFinal, view_.get_epoch(), view_.get_sequence()}, {});
 }
 
 // The latency of a change is the age of its last update.
@@ -92,9 +86,10 @@ void Recorder::on_change(const InstrumentState& state, const Change& change) {
     const std::int64_t time_ns = scheduled_times_.get_time_ns(change.sequence + feed_offset_);
     header_.latencies[static_cast<std::size_t>(time_ns & kBurstBit)].record(now_ns - time_ns, 1);
   }
-  const std::uint64_t sequence = subscriber_.get_sequence();
+  const std::uint64_t sequence = view_.get_sequence();
   const std::uint64_t allocation_count = get_allocation_count();
-  const bool is_sampled = changes_.add_change(state, change, sequence, now_ns);
+  const bool is_sampled =
+      changes_.add_change(state, change, sequence, now_ns, hash_last_book(change.instrument, state));
   if (get_allocation_count() != allocation_count) has_state_event_ = true;
   for (const std::int64_t end_ns = now_ns + delay_per_update_ns_; now_ns < end_ns;) now_ns = read_clock_ns();
   if (is_sampled && change.is_fresh()) {
@@ -153,6 +148,20 @@ void Recorder::append_status(Status status) {
   has_status_record_ = true;
   records_.append(StatusRecord{time_pending_deliveries(), status});
   store_word(header_.status, static_cast<std::int64_t>(status));
+}
+
+void Recorder::sample_book(InstrumentHandle instrument) {
+  const std::int64_t now_ns = read_clock_ns();
+  if (const std::optional<Book> book = subscriber_.get_fresh_book(instrument)) {
+    records_.append(FreshAnswerRecord{now_ns, kNeverFreshNs, subscriber_.get_sequence(),
+                                      hash_book(instrument.index, *book), instrument.index, FreshSource::kBook});
+  }
+}
+
+std::uint64_t Recorder::hash_last_book(InstrumentHandle instrument, const InstrumentState& state) const noexcept {
+  if (!state.has_valid(kBookValid)) return 0;
+  const std::optional<Book> book = subscriber_.get_last_book(instrument);
+  return book ? hash_book(instrument.index, *book) : 0;
 }
 
 void Recorder::end_batch() {
@@ -222,8 +231,8 @@ void Recorder::sample_freshness(const PendingDelivery& delivery, std::int64_t no
 
 void Recorder::store_open_checkpoint(const EventTime& time) {
   const std::int64_t index = header_.open_checkpoint_index ^ 1;
-  const std::uint64_t sequence = subscriber_.get_sequence();
-  header_.open_checkpoints[static_cast<std::size_t>(index)] = {time, subscriber_.get_epoch(), sequence, get_totals()};
+  const std::uint64_t sequence = view_.get_sequence();
+  header_.open_checkpoints[static_cast<std::size_t>(index)] = {time, view_.get_epoch(), sequence, get_totals()};
   store_word(header_.open_checkpoint_index, index);
   store_word(header_.feed_count, static_cast<std::int64_t>(sequence + feed_offset_));
 }
@@ -246,8 +255,9 @@ bool Recorder::append_some_symbols() {
   std::array<Symbol, 256> symbols{};
   const SymbolsRecord record{recorded_symbol_count_};
   std::size_t count = 0;
-  while (count < symbols.size() && recorded_symbol_count_ < subscriber_.get_instrument_count()) {
-    symbols[count++] = Symbol::parse(subscriber_.get_symbol({recorded_symbol_count_++})).value_or(Symbol{});
+  while (count < symbols.size() && recorded_symbol_count_ < view_.get_instrument_count()) {
+    symbols[count++] =
+        Symbol::parse(subscriber_.get_symbol(view_.get_handle(recorded_symbol_count_++))).value_or(Symbol{});
   }
   if (count != 0) records_.append(record, std::span<const Symbol>(symbols).first(count));
   return count != 0;
@@ -258,7 +268,7 @@ void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle
   while (append_some_symbols()) {
   }
   record.totals = get_totals();
-  record.handle_count = subscriber_.get_instrument_count();
+  record.handle_count = view_.get_instrument_count();
   const std::size_t bitmap_size = record.get_bitmap_size();
   state_tail_.assign(bitmap_size + record.handle_count, 0);
   for (const InstrumentHandle handle : changed_instruments) state_tail_.at(handle.index / 8) |= 1U << handle.index % 8;
@@ -267,14 +277,15 @@ void Recorder::append_state(StateRecord record, std::span<const InstrumentHandle
   std::uint32_t incomplete_fields = 0;
   const std::uint32_t handle_count = record.handle_count;
   // A symbol is stored in the second cache line of its instrument. Only the prefetches rely on that.
-  const auto first_symbol_address = reinterpret_cast<std::uintptr_t>(subscriber_.get_symbol({0}).data());
+  const auto first_symbol_address =
+      reinterpret_cast<std::uintptr_t>(subscriber_.get_symbol(view_.get_handle(0)).data());
   for (std::uint32_t index = 0; index < handle_count; ++index) {
     const std::uintptr_t later_address =
         first_symbol_address + (index + kStatePrefetchDistance) * sizeof(detail::SubscribedInstrument);
     __builtin_prefetch(reinterpret_cast<const void*>(later_address - 64));
     __builtin_prefetch(reinterpret_cast<const void*>(later_address));
-    const InstrumentState state = subscriber_.get_last_state({index});
-    digest += hash_state(index, state, state.valid_fields);
+    const InstrumentState state = subscriber_.get_last_state(view_.get_handle(index));
+    digest += hash_state(index, state, state.valid_fields) + hash_last_book({index}, state);
     flags[index] = state.valid_fields | (state.is_defined != 0 ? kIsDefinedFlag : 0);
     incomplete_fields |= state.valid_fields ^ get_complete_fields(state);
   }

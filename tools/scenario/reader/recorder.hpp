@@ -19,11 +19,18 @@ namespace furlong::scenario {
 // With a backlog, one clock reading after at most kMaxPendingCount callbacks times them all, which overstates latency.
 class Recorder {
  public:
-  Recorder(Subscriber& subscriber, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
+  Recorder(PartitionView view, RecordWriter<ReaderHeader>& records, ScheduledTimes& scheduled_times,
            std::int64_t checkpoint_interval_ns, bool samples_delivery_times);
 
-  // Makes min_query_count fresh queries, or one if that is due, then polls once.
-  void poll(std::uint32_t min_query_count);
+  [[nodiscard]] PartitionView& get_view() noexcept { return view_; }
+
+  // These surround each poll. The first makes min_query_count fresh queries, or one if that is due.
+  void begin_poll(std::uint32_t min_query_count);
+  void finish_poll(std::uint64_t data_path_allocation_count);
+  // Whether the current poll had an event for which this class allocates.
+  [[nodiscard]] bool has_state_event() const noexcept { return has_state_event_; }
+  // Reads the clock and records the latency of the pending deliveries.
+  EventTime time_pending_deliveries();
   // Appends the final state.
   void finish();
 
@@ -43,6 +50,9 @@ class Recorder {
     pending_[index].fresh_until_ns = delivery.fresh_until_ns;
     pending_[index].sequence = sequence;
     pending_count_ = index + 1;
+    if (sequence % kBookSampleInterval == 0 && is_book_kind(update.kind)) [[unlikely]] {
+      sample_book(delivery.instrument);
+    }
     if (index + 1 == pending_limit_) [[unlikely]] {
       end_batch();
     }
@@ -54,6 +64,7 @@ class Recorder {
 
  private:
   static constexpr std::uint32_t kMaxPendingCount = 64;
+  static constexpr std::uint64_t kBookSampleInterval = 256;
 
   struct PendingDelivery {
     std::int64_t scheduled_time_ns;  // Looked up after the callbacks have been timed.
@@ -68,17 +79,18 @@ class Recorder {
   // The deadline of a delivery is the subscriber's, unless its instrument is invalid.
   void record_deadline(std::int64_t deadline_ns = kNeverFreshNs) noexcept {
     if (status_ == Status::kLive) return;
-    if (deadline_ns == kNeverFreshNs) deadline_ns = subscriber_.get_fresh_until_ns();
+    if (deadline_ns == kNeverFreshNs) deadline_ns = view_.get_fresh_until_ns();
     fresh_until_ns_ = std::max(fresh_until_ns_, deadline_ns);
   }
   void find_scheduled_time(PendingDelivery& delivery) noexcept {
     delivery.scheduled_time_ns = scheduled_times_.get_time_ns(delivery.sequence + feed_offset_);
   }
   void append_status(Status status);
+  // In the callback of one of its updates, where a book is the most likely to be mixed.
+  void sample_book(InstrumentHandle instrument);
+  [[nodiscard]] std::uint64_t hash_last_book(InstrumentHandle instrument, const InstrumentState& state) const noexcept;
   void end_batch();
   void append_continuation(const Epoch& epoch);
-  // Reads the clock and records the latency of the pending deliveries.
-  EventTime time_pending_deliveries();
   void record_latency(const PendingDelivery& delivery, std::int64_t now_ns, std::uint64_t count) noexcept;
   void sample_freshness(const PendingDelivery& delivery, std::int64_t now_ns) noexcept;
   void store_open_checkpoint(const EventTime& time);
@@ -88,7 +100,8 @@ class Recorder {
   bool append_some_symbols();
   void append_state(StateRecord record, std::span<const InstrumentHandle> changed_instruments);
 
-  Subscriber& subscriber_;
+  PartitionView view_;
+  const Subscriber& subscriber_ = view_.get_subscriber();
   RecordWriter<ReaderHeader>& records_;
   ReaderHeader& header_;
   ScheduledTimes& scheduled_times_;
@@ -124,7 +137,7 @@ class Recorder {
   std::int64_t fresh_until_ns_ = kNeverFreshNs;  // The latest deadline since then, on this process's clock.
   Status status_ = Status::kStale;
   bool has_status_record_ = false;
-  bool has_state_event_ = false;  // The current poll had an event for which this class allocates.
+  bool has_state_event_ = false;
   std::vector<std::uint8_t> state_tail_;
 };
 

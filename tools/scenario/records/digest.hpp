@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <cstring>
 
+#include "furlong/book.hpp"
 #include "furlong/instrument_state.hpp"
 #include "furlong/update.hpp"
 
@@ -49,6 +50,17 @@ template <std::size_t kPairIndex, typename Left, typename Right>
   return static_cast<std::uint64_t>(status);
 }
 [[nodiscard]] inline std::uint64_t hash_value(std::uint64_t volume) noexcept { return volume; }
+
+[[nodiscard]] inline std::uint64_t hash_book(std::uint32_t handle_index, const Book& book) noexcept {
+  std::uint64_t key = kHashKeys[0] * (2 * std::uint64_t{handle_index} + 1);
+  std::uint64_t hash = mix_words<1>(book.source_time_ns, book.depth | book.missing_level_count << 8U, key);
+  for (const std::span<const BookLevel> levels : {book.get_bids(), book.get_asks()}) {
+    for (const BookLevel& level : levels)
+      hash += mix_words<2>(level.price, level.size | std::uint64_t{level.order_count} << 32U, key += kHashKeys[3]);
+    key += kHashKeys[4];
+  }
+  return hash;
+}
 
 // Covers `valid_fields` and the fields that it names. The other fields may hold anything. It has no branch, because
 // the validity of consecutive instruments is unpredictable.

@@ -71,7 +71,8 @@ void FeedSchedule::scan_records(double burst_min_rate) {
       const FeedRecord& record = records_[index];
       if (record.time_ns < previous_time_ns) throw_unsupported(index, "scheduled times must not decrease");
       previous_time_ns = record.time_ns;
-      if (record.update.kind >= UpdateKind::kFeedGap) throw_unsupported(index, "it is a feed gap or of no known kind");
+      if (record.update.kind >= UpdateKind::kFeedGap && !is_book_kind(record.update.kind))
+        throw_unsupported(index, "it is a feed gap or of no known kind");
       if (record.update.kind == UpdateKind::kDefinition || record.update.instrument_id >= instruments_.size()) {
         add_instrument(index);
       }

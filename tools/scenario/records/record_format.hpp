@@ -97,7 +97,7 @@ struct GapRecord {
 
 enum class StateReason : std::uint64_t { kSnapshot, kFeedGap, kFinal };
 
-inline constexpr std::uint8_t kValidFieldsMask = 0x1F;
+inline constexpr std::uint8_t kValidFieldsMask = 0x3F;
 inline constexpr std::uint8_t kIsDefinedFlag = 0x80;
 
 // The reader's whole state. Followed by a bitmap of changed handles and, if has_flag_list is set, one byte for each
@@ -110,7 +110,7 @@ struct StateRecord {
   std::uint64_t sequence = 0;
   FeedPosition feed_position;  // For kSnapshot.
   DeliveryTotals totals;
-  std::uint64_t state_digest = 0;  // The sum of hash_state.
+  std::uint64_t state_digest = 0;  // The sum of hash_state, and of hash_book for each valid book.
   std::uint32_t handle_count = 0;
   std::uint32_t has_flag_list = 0;
 
@@ -132,7 +132,7 @@ struct RepeatedStatusRecord {
   std::int64_t fresh_until_ns = kNeverFreshNs;  // The subscriber's latest deadline since then.
 };
 
-enum class FreshSource : std::uint32_t { kQuote, kTrade, kVolume, kTradingStatus, kLiveStatus, kDelivery };
+enum class FreshSource : std::uint32_t { kQuote, kTrade, kVolume, kTradingStatus, kLiveStatus, kDelivery, kBook };
 
 // The state after `sequence` was presented as fresh at time_ns or later.
 struct FreshAnswerRecord {

@@ -26,6 +26,8 @@ class ScheduledTimes {
   // Maps every page, so that no lookup faults.
   explicit ScheduledTimes(const std::string& path);
 
+  // 0 until the feeder has started.
+  [[nodiscard]] std::int64_t get_start_time_ns() const noexcept { return load_word(header_.start_time_ns); }
   // The scheduled time with kBurstBit. It can be 2 ns earlier than the feeder's.
   [[nodiscard]] std::int64_t get_time_ns(std::uint64_t feed_sequence) noexcept {
     constexpr std::uint64_t kPrefetchDistance = 128;  // Hardware prefetching stops at each page boundary.

@@ -84,6 +84,13 @@ inline void fence_shared(std::memory_order order, const char* file = __builtin_F
   return WordPair{first, load_shared(words[1], std::memory_order_relaxed, file, line)};
 }
 
+template <typename Vector>
+void load_shared_vector(const std::uint64_t* words, Vector& value, const char* file = __builtin_FILE(),
+                        int line = __builtin_LINE()) noexcept {
+  for (std::size_t index = 0; index < sizeof(Vector) / 8; ++index)
+    value[index] = load_shared(words[index], std::memory_order_relaxed, file, line);
+}
+
 inline void store_shared_quad(std::uint64_t* words, const WordQuad& value, const char* file = __builtin_FILE(),
                               int line = __builtin_LINE()) noexcept {
   for (int index = 0; index < 4; ++index)
@@ -125,6 +132,15 @@ void stream_shared_line(std::uint64_t* words, const WordLine<Width>& value, cons
   for (std::size_t index = 0; index < kWordsPerLine; ++index)
     copy[index] = load_shared(words[index], std::memory_order_relaxed, file, line);
   return copy;
+}
+
+[[FURLONG_AVX512]] inline void store_shared_words(std::uint64_t* words, std::uint8_t word_mask, WordOctet value,
+                                                  const char* file = __builtin_FILE(),
+                                                  int line = __builtin_LINE()) noexcept {
+  for (std::size_t index = 0; index < kWordsPerLine; ++index) {
+    if ((word_mask >> index & 1U) != 0)
+      store_shared<std::uint64_t>(words[index], value[index], std::memory_order_relaxed, file, line);
+  }
 }
 
 [[FURLONG_AVX512]] inline void stream_shared_octet(std::uint64_t* words, WordOctet value,

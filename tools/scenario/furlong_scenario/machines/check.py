@@ -8,6 +8,7 @@ from typing import Any
 
 from ..report import Report, add_violation
 from ..scenario import PublisherComparison
+from ..site_link import summarize_sites
 from ..system import SECOND_NS, ScenarioError
 from .time_table import format_time_table, list_host_times
 
@@ -50,6 +51,7 @@ def check_run(arguments: argparse.Namespace) -> int:
             "host": boot["host"],
             "record": str(path),
             "is_killed": not boot.get("is_finished"),
+            **{key: boot[key] for key in ("max_age_ns", "is_at_remote_site") if key in boot},
         }
         for boot_directory, boot in boots.items()
         for path in sorted(boot_directory.glob("*.record"))
@@ -73,6 +75,8 @@ def check_run(arguments: argparse.Namespace) -> int:
 
     report: Report = json.loads(report_path.read_text())
     report |= {key: run[key] for key in ("clock_error_ns", "feed_delay_ns")}
+    remote_hosts = [boot["host"] for boot in boots.values() if boot.get("is_at_remote_site")]
+    report |= summarize_sites(report["readers"], remote_hosts)
     for boot in boots.values():
         for crash in boot["crashes"]:
             add_violation(report, "process_crash", f"{boot['host']}: {crash}")

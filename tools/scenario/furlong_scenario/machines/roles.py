@@ -19,6 +19,7 @@ from ..placement import Placement, choose_nice_increment
 from ..processes import FEEDER_FINISHED, Incarnation, Process, Word
 from ..scenario import ReaderGroup
 from ..system import SECOND_NS, ScenarioError, get_time_ns, get_wall_clock_offset_ns, run_command
+from ..topology import get_site_max_age_ns
 from .shared_clock import ClockReading, sample_clock, select_best, serve_clock
 from .usage import Usage, get_rates, read_traffic, read_usage
 
@@ -155,6 +156,9 @@ class HostRun:
         self.directory.mkdir()
         self.summary: dict[str, Any] = {"host": plan.name, "clock_error_ns": clock.error_ns, "feed_delay_ns": 0}
         self.summary |= {"crashes": [], "idle_round_trip_ns": 2 * clock.error_ns}
+        self.summary["max_age_ns"] = get_site_max_age_ns(options.config, hosts[0].get("site"))
+        home_site = next(host.get("site") for host in options.config["hosts"] if "publisher" in host.get("roles", []))
+        self.summary["is_at_remote_site"] = hosts[0].get("site") != home_site
         self.idle_round_trips_ns: list[int] = []
         describe = ["--describe", f"--schedule={schedule_path}", f"--start-time-ns={clock.start_ns}"]
         self.symbols = json.loads(run_command([*options.make_feeder_command(), *describe]))["symbols"]
@@ -162,7 +166,7 @@ class HostRun:
         roles = hosts[0].get("roles", [])
         self.is_publisher = "publisher" in roles and not plan.is_linked
         daemon_roles = [] if plan.is_linked else ["publisher" if self.is_publisher else "receiver"]
-        daemon_roles += ["recovery"] * bool({"publisher", "recovery"} & set(roles))
+        daemon_roles += ["recovery"] * bool({"publisher", "recovery", "gateway"} & set(roles))
         self.daemons = [self.make_process(role, partial(self.make_daemon_command, role)) for role in daemon_roles]
         groups = [group for group in plan.readers for _ in range(group.count)]
         self.readers = [

@@ -1,4 +1,4 @@
-"""The feeder's machine lends its clock to the others, as the oracle's clock."""
+"""The feeder's machine serves its clock to the others, as the oracle's clock."""
 
 import socket
 import struct

@@ -29,6 +29,7 @@ class HostTimes:
     observer: Report  # Histograms.
     readers: list[Report]
     live_fraction: float
+    gap_counts_by_cause: Counter[str]  # Of all its readers.
 
     def get_callback_ns(self, key: str) -> int:
         return int(statistics.median_high(reader[key] for reader in self.readers))
@@ -79,6 +80,7 @@ def list_host_times(report: Report, boots: dict[str, dict[str, Any]], faulted_ho
                 observer=observer["latency"],
                 readers=[reader["latency"] for reader in measured],
                 live_fraction=statistics.median_low(reader["live_fraction"] or 0 for reader in measured),
+                gap_counts_by_cause=sum((Counter(reader["gap_counts_by_cause"]) for reader in measured), Counter()),
             )
         )
     return hosts
@@ -170,12 +172,13 @@ def format_last_hosts(hosts: Sequence[HostTimes], last_count: int) -> str:
             f"{host.usage['sent_bytes'] / 1e6:.0f}",
             f"{host.counters['updates_missed']:,}",
             f"{host.counters['snapshots_installed']:,}",
+            ", ".join(f"{count} {name}" for name, count in host.gap_counts_by_cause.most_common()) or "0",
             cause,
         ]
         for host, label, cause in [*labeled_hosts, (median, f"{median.name}, the median", "")]
     ]
     header = ["Last hosts", "Slowest 1%", "Time live", "Busy", "Stolen", "Daemon threads queued", "MB/s out"]
-    return format_table([*header, "Updates missed", "Snapshots", "Probable cause"], rows)
+    return format_table([*header, "Updates missed", "Snapshots", "Readers' gaps", "Probable cause"], rows)
 
 
 def format_time_table(report: Report, feeder_usage: Usage, hosts: Sequence[HostTimes]) -> str:
