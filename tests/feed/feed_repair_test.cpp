@@ -112,6 +112,8 @@ struct FeedPath {
       if (now_ns >= sender_resume_ns) {
         send_updates(updates_per_step);
         while (const auto bytes = requests.take_datagram()) server.add_request(*bytes, kSender, answers);
+        while (const auto bytes = second_requests.take_datagram())
+          server.add_request(*bytes, kPublisher, second_answers);
         server.send_repairs(now_ns);
       }
       if (now_ns >= publisher_resume_ns) poll_publisher();
@@ -121,18 +123,21 @@ struct FeedPath {
   // The arrival bound is the time of its previous poll.
   void poll_publisher() {
     FeedBatch datagram;
-    while (const auto bytes = answers.take_datagram()) {
-      client.add_status(0, *bytes, now_ns);
-      if (decoder.decode_datagram(*bytes, datagram) != FeedDropReason::kNone) continue;
-      client.record_repair(datagram, now_ns);
-      datagram.arrival_time_ns = arrival_bound_ns;
-      static_cast<void>(arbiter.add_datagram(datagram, now_ns, true));
-      take_messages();
+    for (const std::size_t line_index : {0, 1}) {
+      while (const auto bytes = (line_index == 0 ? answers : second_answers).take_datagram()) {
+        client.add_status(line_index, *bytes, now_ns);
+        if (decoder.decode_datagram(*bytes, datagram) != FeedDropReason::kNone) continue;
+        client.record_repair(datagram, now_ns);
+        datagram.arrival_time_ns = arrival_bound_ns;
+        static_cast<void>(arbiter.add_datagram(datagram, now_ns, true));
+        take_messages();
+      }
     }
     bool is_blocked = false;
     while (!is_blocked && !line.datagrams.empty() && line.datagrams.begin()->first <= now_ns) {
       ASSERT_EQ(decoder.decode_datagram(line.datagrams.begin()->second, datagram), FeedDropReason::kNone);
       client.record_offer(0, kSender, datagram.session_start_ns, now_ns);
+      if (has_second_line) client.record_offer(1, kSender, datagram.session_start_ns, now_ns);
       datagram.arrival_time_ns = arrival_bound_ns;
       is_blocked = arbiter.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (!is_blocked) line.datagrams.erase(line.datagrams.begin());
@@ -140,7 +145,8 @@ struct FeedPath {
     }
     if (!is_blocked) arrival_bound_ns = now_ns;
     take_messages();
-    if (const auto request = client.make_request(now_ns)) requests.send(request->destination, {request->bytes});
+    if (const auto request = client.make_request(now_ns))
+      (request->line_index == 0 ? requests : second_requests).send(request->destination, {request->bytes});
   }
 
   void take_messages() {
@@ -173,6 +179,9 @@ struct FeedPath {
   Link line{now_ns, downstream};
   Link requests{now_ns, upstream};
   Link answers{now_ns, downstream};
+  bool has_second_line = false;  // It carries only repairs.
+  Link second_requests{now_ns, upstream};
+  Link second_answers{now_ns, downstream};
 
   FeedEncoder encoder{options, datagram_size, true};
   FeedRepairServer server;
@@ -258,6 +267,22 @@ TEST_F(FeedRepairTest, StatusesWithoutRepairsDelayOnlyTheFirstGap) {
     lose_updates(1);
     run_steps(2 * kHoldNs, 1);
   }
+}
+
+TEST_F(FeedRepairTest, LineThatDropsOnlyLargeDatagramsYieldsToTheOther) {
+  has_second_line = has_random_prices = true;
+  answers.max_size = 1000;
+  lose_updates(300);
+  run_steps(20 * kMillisecondNs);
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(FeedRepairTest, LineThatDropsEveryRepairGetsOneDatagramForEachFurtherRequest) {
+  has_random_prices = true;
+  answers.max_size = sizeof(FeedRepairMessage);
+  lose_updates(20'000);
+  run_steps(100 * kMillisecondNs);
+  EXPECT_LT(answers.sent_bytes, 2 * line.sent_bytes);
 }
 
 TEST_F(FeedRepairTest, PauseOfThePublisherDoesNotCountAsTheSendersSilence) {
@@ -361,6 +386,47 @@ TEST_F(NarrowFeedPath, OutageInABurstDelaysNoUpdateByTwiceItsDuration) {
   run_steps(200 * kMillisecondNs);
   ASSERT_TRUE(is_complete());
   test_support::expect_failure("narrow-feed-path", [&] { EXPECT_LT(max_delay_ns, 2 * kOutageNs); });
+}
+
+// The queue drops nothing, so a timeout never means a loss.
+TEST(FeedRepair, DeepQueueCarriesAHoleLessThanTwiceAndWithinASecond) {
+  for (std::uint64_t seed = 0; seed < 12; ++seed) {
+    std::mt19937_64 random(seed);
+    FeedPath path(32U << 20U, LineArbiter::kDefaultCapacity);
+    path.has_random_prices = true;
+    path.has_second_line = seed % 2 == 0;
+    path.downstream = {.bytes_per_second = static_cast<std::int64_t>(10 + random() % 40) * 1'000'000,
+                       .max_datagram_count = 45'000};
+    path.requests.delay_ns = path.second_requests.delay_ns =
+        static_cast<std::int64_t>(random() % (seed % 3 == 0 ? 100 : 3)) * kMillisecondNs;
+    path.run_steps(10 * kMillisecondNs, 20);
+    const std::size_t start_bytes = path.line.sent_bytes;
+    path.line.loss_percent = 100;
+    path.run_steps(static_cast<std::int64_t>(50 + random() % 450) * kMillisecondNs, 20);
+    path.line.loss_percent = 0;
+    const std::size_t lost_bytes = path.line.sent_bytes - start_bytes;
+    path.run_steps(900 * kMillisecondNs, 20);
+    path.run_steps(10 * kMillisecondNs);
+    EXPECT_TRUE(path.is_complete()) << "seed=" << seed;
+    EXPECT_LT(path.answers.sent_bytes + path.second_answers.sent_bytes, 2 * lost_bytes) << "seed=" << seed;
+  }
+}
+
+// Another publisher's live data shares the queue.
+TEST(FeedRepair, LongRepairKeepsTheQueueShort) {
+  FeedPath path(32U << 20U, LineArbiter::kDefaultCapacity);
+  path.has_random_prices = true;
+  path.run_steps(10 * kMillisecondNs, 20);
+  path.lose_updates(600'000);
+  path.downstream = {.bytes_per_second = 12'500'000, .max_datagram_count = 45'000};
+  std::int64_t max_queue_delay_ns = 0;
+  for (int count = 0; count < 1000; ++count) {
+    path.run_steps(kMillisecondNs, 2);
+    max_queue_delay_ns = std::max(max_queue_delay_ns, path.downstream.departures_ns.back() - path.now_ns);
+  }
+  path.run_steps(10 * kMillisecondNs);
+  EXPECT_TRUE(path.is_complete());
+  EXPECT_LT(max_queue_delay_ns, 40 * kMillisecondNs);
 }
 
 TEST(FeedRepair, LossReorderingOutagesAndPausesCauseNoGap) {

@@ -8,8 +8,11 @@ namespace {
 
 // In updates, of about 10 bytes. The largest window keeps the sender busy at a round trip of 50 ms.
 constexpr std::uint64_t kMinWindow = 1U << 13U;
-constexpr std::uint64_t kInitialWindow = 1U << 17U;
+constexpr std::uint64_t kInitialWindow = 1U << 15U;
 constexpr std::uint64_t kMaxWindow = 1U << 20U;
+
+// Every publisher's live data waits behind an answer. One may occupy the path for this long, or for a round trip.
+constexpr std::int64_t kMaxTransferNs = 25 * kMillisecondNs;
 
 constexpr std::int64_t kMinRoundTripNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMaxRoundTripNs = 100 * kMillisecondNs;
@@ -50,7 +53,7 @@ void FeedRepairClient::select_session() noexcept {
 }
 
 void FeedRepairClient::record_repair(const FeedBatch& datagram, std::int64_t now_ns) noexcept {
-  ++received_datagram_count_;
+  if (received_datagram_count_++ == 0) first_repair_time_ns_ = now_ns;
   progress_time_ns_ = now_ns;
   retry_count_ = 0;
   if (requested_sequence_ - datagram.first_sequence >= datagram.updates.size()) return;
@@ -63,7 +66,8 @@ void FeedRepairClient::add_status(std::size_t line_index, std::span<const std::b
   Sender& sender = senders_[line_index];
   const std::optional<FeedRepairMessage> status = codec_.decode_status(bytes);
   if (!status || status->session_start_ns != sender.session_start_ns || status->request_time_ns > now_ns) return;
-  if (std::exchange(sender.cookie, status->cookie) == 0 && sender.cookie != 0) unanswered_ns_ = 0;  // Its first answer.
+  const std::uint64_t previous_cookie = std::exchange(sender.cookie, status->cookie);
+  if (previous_cookie == 0 && sender.cookie != 0) unanswered_ns_ = 0;  // Its first answer.
   retry_count_ = 0;
   if (!is_waiting_ || status->request_time_ns < first_request_time_ns_) return;
   is_waiting_ = false;
@@ -71,11 +75,21 @@ void FeedRepairClient::add_status(std::size_t line_index, std::span<const std::b
   round_trip_ns_ = std::clamp(std::min(duration_ns, 2 * round_trip_ns_), kMinRoundTripNs, kMaxRoundTripNs);
   sender.unavailable = {status->first_sequence, status->first_sequence + status->unavailable_count};
   // A path can pass the statuses and drop the larger repairs.
-  if (!has_requested_sequence_ && sender.unavailable.begin != requested_sequence_)
-    unanswered_ns_ += std::min(duration_ns, get_retry_timeout_ns());
-  if (requested_count_ >= kMinWindow && 4 * received_datagram_count_ < 3 * status->sent_datagram_count) {
+  const bool has_failed = !has_requested_sequence_ && sender.unavailable.begin != requested_sequence_;
+  if (has_failed) unanswered_ns_ += std::min(duration_ns, get_retry_timeout_ns());
+  line_index_ = (line_index + (has_failed && sender.cookie == previous_cookie ? 1 : 0)) % kMaxLineCount;
+  is_answer_lost_ = status->sent_datagram_count != 0 && received_datagram_count_ == 0;
+  if (status->request_time_ns == first_request_time_ns_ && status->sent_datagram_count != 0)
+    adjust_window(status->sent_datagram_count, now_ns);
+}
+
+void FeedRepairClient::adjust_window(std::uint64_t sent_datagram_count, std::int64_t now_ns) noexcept {
+  if (requested_count_ < kMinWindow) return;
+  const std::int64_t transfer_ns = now_ns - first_repair_time_ns_;
+  const std::int64_t max_transfer_ns = std::max(kMaxTransferNs, first_repair_time_ns_ - first_request_time_ns_);
+  if (4 * received_datagram_count_ < 3 * sent_datagram_count || transfer_ns > max_transfer_ns) {
     window_ = std::max(window_ / 2, kMinWindow);
-  } else if (requested_count_ == window_ && status->sent_datagram_count != 0) {
+  } else if (requested_count_ == window_ && 2 * transfer_ns <= max_transfer_ns) {
     window_ = std::min(2 * window_, kMaxWindow);
   }
 }
@@ -94,7 +108,9 @@ std::optional<FeedRepairClient::Request> FeedRepairClient::make_request(std::int
   std::optional<Request> request;
   if (line_index && !is_waiting_) {
     FeedRepairRanges ranges;
-    ranges.count = arbiter_.find_holes(std::span(ranges.values).first(max_range_count_), window_);
+    // After a timeout, the answer may only wait in a queue, which a second copy would lengthen.
+    ranges.count = arbiter_.find_holes(std::span(ranges.values).first(max_range_count_),
+                                       is_retry || is_answer_lost_ ? 1 : window_);
     line_index_ = *line_index;
     const Sender& sender = senders_[line_index_];
     const FeedRepairMessage message{.session_start_ns = session_start_ns_,
@@ -105,10 +121,12 @@ std::optional<FeedRepairClient::Request> FeedRepairClient::make_request(std::int
     is_waiting_ = true;
     requested_sequence_ = sequence;
     has_requested_sequence_ = false;
-    if (!is_retry) first_request_time_ns_ = now_ns;
     progress_time_ns_ = now_ns;
-    received_datagram_count_ = requested_count_ = 0;
-    for (const Range& range : ranges.get_span()) requested_count_ += range.get_size();
+    if (!is_retry) {
+      first_request_time_ns_ = first_repair_time_ns_ = now_ns;
+      received_datagram_count_ = requested_count_ = 0;
+      for (const Range& range : ranges.get_span()) requested_count_ += range.get_size();
+    }
   }
   // After the timeout it still asks once for each hole, and a repair makes it wait again.
   if (!line_index || unanswered_ns_ >= kAnswerTimeoutNs) arbiter_.abandon_hole();

@@ -14,7 +14,9 @@
 namespace furlong {
 
 // The publisher's side of the live feed's repair: it asks the lines' senders for the arbiter's holes. It does no I/O.
-// One request is in flight, and its status or its timeout starts the next, so a slow link slows the repair.
+// One request is in flight, and its status or its timeout starts the next, so a slow link slows the repair. A
+// request that follows a timeout, or an answer without data, asks for one datagram. One that ends without its first
+// sequence passes the turn to the next line.
 //
 // Invariant: the arbiter waits for a repair only while a sender of that session offers one, has not refused the first
 // missing sequence, and the requests since the last one that brought its first sequence have taken less than
@@ -66,6 +68,7 @@ class FeedRepairClient {
 
   void replace_sender(Sender& sender, const Sender& replacement) noexcept;
   void select_session() noexcept;
+  void adjust_window(std::uint64_t sent_datagram_count, std::int64_t now_ns) noexcept;
   // Starts with line_index_.
   [[nodiscard]] std::optional<std::size_t> find_line(std::uint64_t sequence) const noexcept;
   [[nodiscard]] std::int64_t get_retry_timeout_ns() const noexcept;
@@ -80,6 +83,7 @@ class FeedRepairClient {
   std::int64_t round_trip_ns_ = kMillisecondNs;
   std::int64_t unanswered_ns_ = 0;
   int retry_count_ = 0;
+  bool is_answer_lost_ = false;  // Only the status of the last one arrived.
 
   // Of the request in flight.
   bool is_waiting_ = false;
@@ -87,8 +91,10 @@ class FeedRepairClient {
   std::int64_t progress_time_ns_ = 0;
   std::uint64_t requested_sequence_ = 0;
   bool has_requested_sequence_ = false;
+  // Since its first try.
   std::uint64_t requested_count_ = 0;
   std::uint64_t received_datagram_count_ = 0;
+  std::int64_t first_repair_time_ns_ = 0;
 };
 
 }  // namespace furlong
