@@ -1,5 +1,7 @@
 // A recording keeps each feed event whole and apart from the next one, wherever its blocks and parts end.
 
+#include <set>
+
 #include "feed/files/block_writer.hpp"
 #include "feed/files/recording_parts.hpp"
 #include "feed/recorded_stream.hpp"
@@ -129,6 +131,46 @@ TEST_F(RecordedEvent, EventThatPausedIsWholeInACsv) {
   stream_.finish_recording();
   run_backtest(get_parts_pattern());
   run_backtest(export_recording());
+}
+
+// The second part opens with the first run's state, and a gap ends that stale period.
+TEST_F(RecordedEvent, ExportHasNothingFreshOfTheRunBeforeItsPartOrRange) {
+  start_recorder({});
+  publish_message(100);
+  stream_.finish_recording();
+  const std::size_t first_part_count = find_parts(stream_.get_path()).size();
+  RecordedStream::get_clock_ns() += kSecondNs;
+  stream_.start_session(2);
+  start_recorder({});
+  publish_message(200);
+  stream_.finish_recording();
+  std::vector<InputFile> parts = find_input_files(std::array{get_parts_pattern()});
+  const auto list_fresh_bids = [&](const FileOptions& options) {
+    Backtest backtest({.paths = {write_file(export_csv(open_files(parts, options)))}}, {.symbols = {"A"}});
+    struct {
+      void on_update(const Update& /*update*/, const Delivery& /*delivery*/) {
+        if (const auto quote = subscriber->get_fresh_quote({0})) bids.insert(quote->bid_price);
+      }
+      Subscriber* subscriber;
+      std::set<Price> bids;
+    } handler{&backtest.get_subscriber(), {}};
+    backtest.run_to_end(handler);
+    return handler.bids;
+  };
+  const FileTime downtime{kSecondNs / 2, true};
+  EXPECT_THAT(list_fresh_bids({.begin_time = downtime}), ElementsAre(0, 200));
+  EXPECT_THAT(list_fresh_bids({.begin_time = downtime, .end_time = FileTime{downtime.time_ns + 1, true}}),
+              ElementsAre());
+  parts.erase(parts.begin(), parts.begin() + static_cast<std::ptrdiff_t>(first_part_count));
+  EXPECT_THAT(list_fresh_bids({}), ElementsAre(0, 200));
+}
+
+TEST_F(RecordedEvent, MergedDefinitionWithUnknownFieldsSplitsNoEvent) {
+  const std::string header = "time_ns,symbol,kind,bid_price,invalid_fields,update_flags\n";
+  static_cast<void>(write_file(header + "0,C,quote,1,,\n"));
+  const std::string rows = "1,A,quote,1,,0\n1,B,quote,1,,\n2,A,quote,2,,0\n2,C,definition,,16,0\n2,B,quote,2,,\n";
+  static_cast<void>(directory_.write_file("feed2", header + rows));
+  EXPECT_THAT(run_backtest(directory_.get_path("feed*")), ElementsAre(kPriceScale, 2 * kPriceScale));
 }
 
 TEST_F(RecordedEvent, ExportedSnapshotShowsNoDefaultVolume) {

@@ -3,7 +3,6 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/csv_rows.hpp"
 #include "feed/trace_helpers.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -67,8 +66,7 @@ TEST(Dbn, KeepsATradeWithItsBookChangeAcrossAnotherInstrumentsEvent) {
   const auto event_end =
       std::find_if(trade, updates.end(), [](const Update& update) { return (update.flags & kEndOfEventFlag) != 0; });
   ASSERT_NE(event_end, updates.end());
-  test_support::expect_failure("dbn-interleaved-events",
-                               [&] { EXPECT_EQ(event_end->instrument_id, trade->instrument_id); });
+  EXPECT_EQ(event_end->instrument_id, trade->instrument_id);
 }
 
 TEST(Dbn, FollowsASymbolWhoseIdChangesByDate) {

@@ -98,6 +98,11 @@ class RecordedStream {
     writer_.commit();
   }
 
+  void publish_heartbeat() {
+    writer_.append_heartbeat(get_clock_ns());
+    writer_.commit();
+  }
+
   // Some updates, which may follow a new session, a feed gap or an invalidation, and may lap the ring.
   void publish_random_step(std::mt19937_64& random) {
     const std::uint64_t choice = random() % 16;

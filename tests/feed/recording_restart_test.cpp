@@ -116,6 +116,23 @@ TEST_F(ResumedRecording, HasAGapAfterALapANewSessionOrWithOtherSymbols) {
   EXPECT_EQ(record_next_run(), 4);
 }
 
+TEST_F(ResumedRecording, OfAQuietSymbolContinuesAtTheCrashedRecordersPosition) {
+  stream_.start_recorder({"SYM1"});
+  stream_.record_all();
+  for (std::uint64_t index = 0; index < 2 * RecordedStream::kRingSlots; ++index) {
+    stream_.publish_update(make_quote(0, 1, {1, 2, 1, 1}));
+    stream_.poll_recorder();
+  }
+  stream_.record_all();
+  RecordedStream::get_clock_ns() += Recorder::kFlushIntervalNs;
+  stream_.record_all();
+  stream_.kill_recorder();
+  const Update trade = make_trade(1, 2, {7, 7});
+  stream_.publish_update(trade);
+  EXPECT_EQ(record_next_run({"SYM1"}), 1);  // That of the changed subscription.
+  EXPECT_EQ(decode_paths({stream_.get_path() + ".*"}).updates.back().payload_words, trade.payload_words);
+}
+
 TEST_F(ResumedRecording, InvalidSubscriptionChangesNoFile) {
   EXPECT_THROW(stream_.start_recorder({std::string(30, 'A')}), std::invalid_argument);
   EXPECT_EQ(find_parts(stream_.get_path()).size(), 1U);

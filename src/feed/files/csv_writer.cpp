@@ -86,7 +86,8 @@ CsvColumn format_values(const Update& update, fmt::memory_buffer& row) {
 }
 
 // A trace has ids, which can change their symbols. A CSV has only symbols, and its reader defines each at its first
-// row. So this class follows both, and adds the rows that keep them equal.
+// row. So this class follows both, and adds the rows that keep them equal. An update can thus have any number of rows,
+// of which only the last can end its feed event.
 class CsvWriter {
  public:
   CsvWriter(OutputFile& output, bool has_scheduled_times)
@@ -97,14 +98,22 @@ class CsvWriter {
     const std::int64_t start_time_ns = trace.get_start_time_ns();
     visit_trace(trace, [&](std::int64_t time_ns, const Update& update) {
       write_update(add_times(start_time_ns, time_ns), update);
+      if (!detail::continues_event(update)) end_last_event();
     });
     flush_definition();
+    flush_row();
     if (row_count_ == 0) write_header();
     output_.commit();
     return row_count_;
   }
 
  private:
+  struct Row {
+    Symbol symbol;
+    Update update;
+    std::int64_t scheduled_time_ns;
+  };
+
   void write_update(std::int64_t scheduled_time_ns, const Update& update) {
     // With scheduled times, a definition that is omitted would play at the next row's.
     if (has_scheduled_times_ && scheduled_time_ns != scheduled_time_ns_) flush_definition();
@@ -120,7 +129,7 @@ class CsvWriter {
     table_.apply_entry(update);
     if (previous.is_defined == 0 || detail::is_placeholder(update)) return;  // It changes no instrument.
     if (!previous.has_valid(kDefinitionValid) && use_symbol(previous.symbol).needs_definition)
-      write_row(previous.symbol, make_invalidation(id, update.source_time_ns, kDefinitionValid));
+      write_added_row(previous.symbol, make_invalidation(id, update.source_time_ns, kDefinitionValid));
     write_row(previous.symbol, update);
   }
 
@@ -134,13 +143,13 @@ class CsvWriter {
     const bool is_repeated = previous.symbol == definition.symbol;
     if (is_repeated && previous.has_valid(kDefinitionValid)) return;
     const Update invalidation = make_invalidation(0, definition.source_time_ns, kAllFieldsValid);
-    if (!is_repeated && previous.valid_fields != 0) write_row(previous.symbol, invalidation);
+    if (!is_repeated && previous.valid_fields != 0) write_added_row(previous.symbol, invalidation);
     const SymbolIndex::Entry entry = use_symbol(definition.symbol);
     if (!is_repeated && !entry.is_new) {  // The symbol starts anew, but a CSV's reader would keep its state.
-      write_row(definition.symbol, invalidation);
+      write_added_row(definition.symbol, invalidation);
       return table_.emit_instrument(definition.instrument_id, [&](Update update) {
         update.source_time_ns = definition.source_time_ns;
-        write_row(definition.symbol, update);
+        write_added_row(definition.symbol, update);
       });
     }
     const bool opens_state = row_count_ == 0 && !pending_definition_ && opens_with_state(definition);
@@ -160,6 +169,19 @@ class CsvWriter {
       append_row(definition->symbol, *definition);
   }
 
+  void end_last_event() noexcept {
+    if (pending_definition_) {
+      end_event(*pending_definition_);
+    } else if (last_row_) {
+      end_event(last_row_->update);
+    }
+  }
+
+  void write_added_row(const Symbol& symbol, Update update) {
+    continue_event(update);
+    write_row(symbol, update);
+  }
+
   void write_row(const Symbol& symbol, const Update& update) {
     // An opening state must name each of its symbols, and a refresh with an earlier time would define its symbol too
     // early. A definition that only another kind of row implies can end its event.
@@ -177,6 +199,14 @@ class CsvWriter {
       has_scheduled_times_ |= opens_with_state(update);
       write_header();
     }
+    flush_row();
+    last_row_ = {symbol, update, scheduled_time_ns_};
+    ++row_count_;
+  }
+
+  void flush_row() {
+    if (!last_row_) return;
+    const auto& [symbol, update, scheduled_time_ns] = *last_row_;
     row_.clear();
     fmt::format_to(fmt::appender(row_), FMT_COMPILE("{},{},"), update.source_time_ns,
                    symbol == Symbol{} ? "" : format_symbol(symbol));
@@ -185,10 +215,9 @@ class CsvWriter {
     const bool is_refresh_in_event = (update.flags & kRefreshFlag) != 0 && detail::has_continuing_flags(update);
     const int flags = update.flags & (is_refresh_in_event ? kCsvFlags : kCsvFlags & ~kRefreshInEventFlag);
     if (flags != kEndOfEventFlag) fmt::format_to(fmt::appender(row_), FMT_COMPILE("{}"), flags);
-    if (has_scheduled_times_) fmt::format_to(fmt::appender(row_), FMT_COMPILE(",{}"), scheduled_time_ns_);
+    if (has_scheduled_times_) fmt::format_to(fmt::appender(row_), FMT_COMPILE(",{}"), scheduled_time_ns);
     row_.push_back('\n');
     output_.append(std::as_bytes(std::span(row_.data(), row_.size())));
-    ++row_count_;
   }
 
   OutputFile& output_;
@@ -196,6 +225,7 @@ class CsvWriter {
   MarketTable table_;
   SymbolIndex symbols_{kMaxFeedInstruments};  // As the reader will have them.
   std::optional<Update> pending_definition_;  // It needs no row if the next row has its symbol.
+  std::optional<Row> last_row_;               // It is written once it is known whether it ends its event.
   fmt::memory_buffer row_;
   std::uint64_t row_count_ = 0;
   std::int64_t scheduled_time_ns_ = 0;  // Of the current update, on the trace's own clock.

@@ -41,6 +41,7 @@ class OrderTracker {
  public:
   // False if the record changes an order while the orders are unknown, or makes them unknown.
   [[nodiscard]] bool apply_record(const OrderRecord& record);
+  [[nodiscard]] bool has_book() const noexcept { return orders_.has_value(); }
   // Empty before a clear or a snapshot, and after a record that contradicts the orders or is flagged as possibly bad.
   [[nodiscard]] std::optional<Book> get_book(std::uint32_t depth, std::int64_t source_time_ns) const noexcept {
     return orders_ ? std::optional(orders_->get_book(depth, source_time_ns)) : std::nullopt;

@@ -4,15 +4,18 @@
 
 #include <algorithm>
 #include <cstring>
+#include <exception>
 #include <map>
 #include <optional>
 #include <queue>
+#include <stdexcept>
 #include <tuple>
 #include <unordered_map>
 #include <utility>
 
 #include "feed/files/dbn_books.hpp"
 #include "feed/files/dbn_doubled_trades.hpp"
+#include "feed/files/dbn_event_assembler.hpp"
 #include "feed/files/dbn_records.hpp"
 #include "feed/files/dbn_symbol_router.hpp"
 #include "feed/files/dbn_trade_filter.hpp"
@@ -39,11 +42,12 @@ class DbnTrace final : public BufferedTrace {
         keeps_row_order_(options.csv.keep_row_order),
         report_warning_(options.report_warning) {
     for (std::size_t index = 0; index < inputs_.size(); ++index)
-      order_.emplace(inputs_[index].stream ? 0 : scan_file(inputs_[index].file), index);
+      order_.emplace(inputs_[index].stream ? 0 : scan_file(inputs_[index].file), INT64_MIN, index);
   }
 
  private:
   using Content = DbnContract::Content;
+  using RecordEnd = DbnEventAssembler::RecordEnd;
 
   // One name of a publisher's instrument id.
   struct Binding {
@@ -81,7 +85,8 @@ class DbnTrace final : public BufferedTrace {
     std::unique_ptr<DbnDoubledTrades> doubled_trades;
     std::int64_t newest_time_ns = 0;
   };
-  using NextRecord = std::pair<std::int64_t, std::size_t>;                     // Its time and its input's index.
+  // Its ts_recv, its ts_event and its input's index. So no input's next event precedes the rest of an earlier one.
+  using NextRecord = std::tuple<std::int64_t, std::int64_t, std::size_t>;
   using DefinitionKey = std::tuple<std::int64_t, std::uint32_t, std::string>;  // Day, instrument id and dataset.
 
   // Returns the file's first time. The definitions that open it also name other files' earlier records of their day,
@@ -113,7 +118,7 @@ class DbnTrace final : public BufferedTrace {
   void advance_source() {
     if (source_->reader.read_record()) {
       if (!keeps_row_order_) check_order();
-      return order_.emplace(source_->reader.get_time_ns(), source_index_);
+      return order_.emplace(source_->reader.get_time_ns(), source_->reader.get_header().event_time_ns, source_index_);
     }
     if (!source_->has_usable_record && source_->skipped_type == static_cast<std::uint8_t>(DbnRecordType::kImbalance))
       throw_error("the file has only imbalances, which need user_kind_count (--user-kind-count) of at least 11");
@@ -146,11 +151,29 @@ class DbnTrace final : public BufferedTrace {
     report_warning_(cause + "; such records play in file order, at once");
   }
 
+  // An error is thrown after the updates before it have been read.
   bool decode_next() override {
+    if (error_) std::rethrow_exception(error_);
+    try {
+      if (decode_next_record()) {
+        events_.emit_ended_events(receive_time_ns_);
+        return true;
+      }
+    } catch (const std::runtime_error&) {
+      error_ = std::current_exception();
+    }
+    events_.emit_all_events(error_ != nullptr);
+    return error_ != nullptr;
+  }
+
+  bool decode_next_record() {
     if (source_ != nullptr) advance_source();
     if (order_.empty()) return false;
-    std::tie(receive_time_ns_, source_index_) = order_.top();
+    const std::int64_t previous_time_ns = receive_time_ns_;
+    std::tie(receive_time_ns_, std::ignore, source_index_) = order_.top();
     order_.pop();
+    if (receive_time_ns_ != previous_time_ns)
+      is_time_shared_ = !order_.empty() && std::get<0>(order_.top()) == receive_time_ns_;
     const bool has_record = sources_[source_index_] != nullptr;
     if (!has_record) {
       definitions_.erase(definitions_.begin(), definitions_.lower_bound({receive_time_ns_ / kDayNs - 1, 0, ""}));
@@ -223,12 +246,15 @@ class DbnTrace final : public BufferedTrace {
         may_trade && tick.action == 'T' && tick.price != kNoPrice && (tick.flags & TickRecord::kSnapshotFlag) == 0;
     const auto [is_new_trade, is_new_book, is_repeated] =
         has_trade ? filter_trade(tick, has_book) : DbnTradeFilter::Result{false, true};
-    const std::uint8_t last_flags =
-        (tick.flags & TickRecord::kLastFlag) != 0 || !has_book || !may_trade ? kEndOfEventFlag : 0;
     const Quote quote = has_book ? load_level(record, 0) : kEmptyQuote;
     // A venue that only reports trades has an empty book in every record.
     const bool has_prices = quote.bid_price != kNoPrice || quote.ask_price != kNoPrice;
     const std::uint32_t id = resolve_id(has_prices ? Content::kBook : Content::kOther);
+    // A trade without a book does not show where its event ends, but a copy in another file or schema may.
+    const bool may_have_copy = is_time_shared_ || source_->reader.get_metadata().has_mixed_schemas;
+    const bool is_event_record =
+        may_trade && (has_book || may_have_copy) && (has_prices || !events_.has_foreign_event(id, publisher_id_));
+    if (is_event_record) begin_event_record(id);
     if (has_prices || (has_book && !get_binding().contract->has_foreign_book(publisher_id_))) {
       const bool is_bad_book = (tick.flags & TickRecord::kBadBookFlag) != 0;
       if (header_.type == DbnRecordType::kMbp10 && user_kind_count_ != 0) decode_levels(id, is_bad_book);
@@ -236,19 +262,27 @@ class DbnTrace final : public BufferedTrace {
         const Bytes levels = source_->reader.get_record(sizeof(TickRecord) + kLevelCount * kLevelSize);
         emit_book(id, is_bad_book ? std::nullopt : load_book(levels, book_depth_, header_.event_time_ns), 0);
       }
-      Update update = make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote);
-      update.flags = is_new_trade ? 0 : last_flags;
-      if (is_new_book) emit_update(receive_time_ns_, update);
+      if (is_new_book) add_update(make_quote(id, header_.event_time_ns, is_bad_book ? kEmptyQuote : quote));
     }
-    if (is_new_trade) emit_trade(id, tick, last_flags);
+    if (is_new_trade) emit_trade(id, tick);
+    if (is_event_record) end_event_record(has_book && (tick.flags & TickRecord::kLastFlag) != 0, RecordEnd::kUnmarked);
   }
 
-  void emit_trade(std::uint32_t id, const TickRecord& tick, std::uint8_t flags) {
-    Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
-                               {0, convert_side(tick.side), header_.publisher_id});
-    update.flags = flags;
+  void begin_event_record(std::uint32_t id) {
+    events_.begin_record({id, publisher_id_, receive_time_ns_, header_.event_time_ns});
+  }
+  // The merge passes the records with equal times input by input.
+  void end_event_record(bool is_last, RecordEnd end_without_flag) {
+    const RecordEnd flagged_end = is_time_shared_ ? RecordEnd::kLastCopy : RecordEnd::kLast;
+    events_.end_record(is_last ? flagged_end : end_without_flag);
+  }
+  void add_update(const Update& update) { events_.add_update(receive_time_ns_, update); }
+
+  void emit_trade(std::uint32_t id, const TickRecord& tick) {
+    const Update update = make_trade(id, header_.event_time_ns, {tick.price, convert_size(tick.size)},
+                                     {0, convert_side(tick.side), header_.publisher_id});
     get_binding().contract->record_update(publisher_id_, update, gap_count_);
-    emit_update(receive_time_ns_, update);
+    add_update(update);
   }
 
   // The book and the quote change at the last record of an event.
@@ -263,33 +297,32 @@ class DbnTrace final : public BufferedTrace {
           "contradicts its orders; such an instrument has no quote and no book until its next snapshot or clear",
           inputs_[source_index_].file.name, source_->reader.get_stream().get_offset(), header_.instrument_id));
     }
+    begin_event_record(id);
     const bool is_last = (record.flags & TickRecord::kLastFlag) != 0;
     if (record.action == 'T' && record.price != kNoPrice && (record.flags & TickRecord::kSnapshotFlag) == 0) {
       const TickRecord tick{
           .price = record.price, .size = record.size, .side = record.side, .venue_sequence = record.venue_sequence};
-      if (filter_trade(tick, false).is_new_trade) emit_trade(id, tick, 0);
+      if (filter_trade(tick, orders.has_book()).is_new_trade) emit_trade(id, tick);
     }
     if (is_last || !is_applied) emit_book(id, orders.get_book(book_depth_, header_.event_time_ns), kQuoteValid);
+    end_event_record(is_last, RecordEnd::kContinues);
   }
 
-  // Emits what differs from the id's last book. With quote_field, that includes the quote and the end of the event.
+  // Emits what differs from the id's last book. With quote_field, that includes the quote.
   void emit_book(std::uint32_t id, const std::optional<Book>& book, std::uint8_t quote_field) {
     Book& previous = emitted_books_[id];
-    book_updates_.clear();
     if (book) {
-      emit_book_changes(id, previous, *book, [&](const Update& update) { book_updates_.push_back(update); });
-      if (previous.depth != book->depth)
-        get_binding().contract->record_update(publisher_id_, book_updates_.front(), gap_count_);
+      emit_book_changes(id, previous, *book, [&](const Update& update) {
+        if (update.kind == UpdateKind::kBookReset)
+          get_binding().contract->record_update(publisher_id_, update, gap_count_);
+        add_update(update);
+      });
       if (quote_field != 0 && (previous.depth != book->depth || get_best_quote(previous) != get_best_quote(*book)))
-        book_updates_.push_back(make_quote(id, header_.event_time_ns, get_best_quote(*book)));
+        add_update(make_quote(id, header_.event_time_ns, get_best_quote(*book)));
     } else if (previous.depth != 0) {
-      book_updates_.push_back(make_invalidation(id, header_.event_time_ns, kBookValid | quote_field));
+      add_update(make_invalidation(id, header_.event_time_ns, kBookValid | quote_field));
     }
     previous = book.value_or(Book{});
-    for (Update& update : book_updates_) {
-      update.flags = quote_field != 0 && &update == &book_updates_.back() ? kEndOfEventFlag : 0;
-      emit_update(receive_time_ns_, update);
-    }
   }
 
   DbnTradeFilter::Result filter_trade(const TickRecord& tick, bool has_book) {
@@ -339,9 +372,7 @@ class DbnTrace final : public BufferedTrace {
     for (std::uint32_t index = 0; index < std::min(kLevelCount, user_kind_count_); ++index) {
       const Quote level = is_bad_book ? kEmptyQuote : load_level(record, index);
       if (std::exchange(book->second[index], level) == level && !is_new) continue;
-      Update update = make_user_update(id, header_.event_time_ns, index, level);
-      update.flags = 0;
-      emit_user_value(update);
+      emit_user_value(make_user_update(id, header_.event_time_ns, index, level));
     }
   }
 
@@ -357,23 +388,23 @@ class DbnTrace final : public BufferedTrace {
 
   void emit_user_value(const Update& update) {
     get_binding().contract->record_update(publisher_id_, update, gap_count_);
-    emit_update(receive_time_ns_, update);
+    add_update(update);
   }
 
   void decode_status() {
     const auto status_record = load_record<StatusRecord>();
     has_status_record_ = true;
     for (const std::uint32_t id : std::exchange(default_status_ids_, {}))
-      emit_update(receive_time_ns_, make_invalidation(id, header_.event_time_ns, kStatusValid));
+      add_update(make_invalidation(id, header_.event_time_ns, kStatusValid));
     const std::uint32_t id = resolve_id(Content::kStatus);
     const std::optional<TradingStatus> status = convert_status(status_record);
     if (!status) return;
     const Binding& binding = get_binding();
     const Update update = make_status(id, header_.event_time_ns, *status);
     binding.contract->record_update(publisher_id_, update, gap_count_);
-    emit_update(receive_time_ns_, update);
+    add_update(update);
     if (binding.contract->shares_status(publisher_id_))
-      emit_update(receive_time_ns_, make_status(define_symbol(binding.plain_symbol), header_.event_time_ns, *status));
+      add_update(make_status(define_symbol(binding.plain_symbol), header_.event_time_ns, *status));
   }
 
   // The gateway of a live session reports the records that it left out. Older ones have no code, only the text.
@@ -399,6 +430,7 @@ class DbnTrace final : public BufferedTrace {
     orders_.clear();
     ++gap_count_;
     default_status_ids_.clear();
+    events_.emit_all_events(true);
     emit_update(receive_time_ns_, make_feed_gap(receive_time_ns_));
   }
 
@@ -422,7 +454,7 @@ class DbnTrace final : public BufferedTrace {
       if (update.kind == UpdateKind::kInvalidation && (update.invalid_fields & kBookValid) != 0)
         emitted_books_.erase(update.instrument_id);
       if (update.kind != UpdateKind::kTradeSummary) update.source_time_ns = header_.event_time_ns;
-      emit_update(receive_time_ns_, update);
+      add_update(update);
     }
     return define_symbol(is_plain ? binding.plain_symbol : binding.suffixed_symbol);
   }
@@ -434,10 +466,10 @@ class DbnTrace final : public BufferedTrace {
       throw_error(fmt::format("the file has more symbols than max_instruments={}", symbols_.get_max_instruments()));
     const std::uint32_t id = entry->instrument_id;
     if (!entry->needs_definition) return id;
-    emit_definition(receive_time_ns_, make_definition(id, header_.event_time_ns, symbol));
+    add_update(make_definition(id, header_.event_time_ns, symbol));
     // No price is fresh without a valid status, and inputs without status records would never give one.
     if (gap_count_ != 0 && !has_status_record_) {
-      emit_update(receive_time_ns_, make_status(id, header_.event_time_ns, TradingStatus::kUnspecified));
+      add_update(make_status(id, header_.event_time_ns, TradingStatus::kUnspecified));
       default_status_ids_.push_back(id);
     }
     return id;
@@ -506,7 +538,8 @@ class DbnTrace final : public BufferedTrace {
   std::uint32_t book_depth_;
   std::unordered_map<std::uint32_t, Book> emitted_books_;   // By dense id. Of depth 0 while it is invalid.
   std::unordered_map<std::uint64_t, OrderTracker> orders_;  // By publisher id and the contract's index.
-  std::vector<Update> book_updates_;
+  DbnEventAssembler events_{[this](std::int64_t time_ns, const Update& update) { emit_update(time_ns, update); }};
+  std::exception_ptr error_;
   bool keeps_row_order_;
   std::function<void(std::string_view)> report_warning_;
   std::uint64_t naming_count_ = 0;
@@ -522,6 +555,7 @@ class DbnTrace final : public BufferedTrace {
   DbnRecordHeader header_{};
   std::uint16_t publisher_id_ = 0;  // Whose book it belongs to. A consolidated trade's header names the trade's venue.
   std::int64_t receive_time_ns_ = 0;
+  bool is_time_shared_ = false;  // Several inputs have a record at that time.
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <exception>
+#include <optional>
 #include <stdexcept>
 #include <utility>
 
@@ -14,6 +15,29 @@ bool is_open(const Update& entry) noexcept { return !is_marker(entry.kind) && de
 
 bool interrupts_event(const Update& entry) noexcept {
   return entry.kind == UpdateKind::kFeedGap || entry.kind == kSnapshotBeginMarker || entry.kind == kStaleMarker;
+}
+
+enum class EventStep : std::uint8_t { kUnknown, kContinues, kEnds, kIsCut };
+
+// What follows the open update at `index`. With is_complete, the trace ends after `entries`.
+EventStep find_event_step(const TraceBuffer& entries, std::size_t index, bool is_complete) noexcept {
+  using enum EventStep;
+  bool is_paused = false;
+  std::optional<std::int64_t> live_time_ns;
+  for (std::size_t next_index = index + 1; next_index < entries.size(); ++next_index) {
+    const Update& next = entries.updates[next_index];
+    const std::int64_t time_ns = entries.times_ns[next_index];
+    // A live marker at the time of a snapshot can be that snapshot's.
+    if (next.kind == kSnapshotBeginMarker) return live_time_ns && live_time_ns != time_ns ? kEnds : kIsCut;
+    if (live_time_ns && (is_paused || interrupts_event(next))) return kEnds;
+    if (next.kind == kLiveMarker) live_time_ns = time_ns;
+    is_paused |= next.kind == kStaleMarker;
+    if (is_marker(next.kind)) continue;
+    if (is_paused || next.kind == UpdateKind::kFeedGap) return kIsCut;
+    return time_ns == entries.times_ns[index] || shares_source_event(entries.updates[index], next) ? kContinues : kEnds;
+  }
+  if (!is_complete) return kUnknown;
+  return is_paused && !live_time_ns ? kIsCut : kEnds;
 }
 
 class EventEndTrace final : public Trace {
@@ -37,22 +61,17 @@ class EventEndTrace final : public Trace {
  private:
   // Sets the flags that `entries` imply. Returns the index at which its last event begins if that may continue, or else
   // its size.
-  static std::size_t end_events(const TraceBuffer& entries) noexcept {
+  static std::size_t end_events(const TraceBuffer& entries, bool is_complete = false) noexcept {
     for (std::size_t index = 0, first_index = 0; index < entries.size(); ++index) {
       Update& update = entries.updates[index];
       if (!is_open(update)) [[likely]] {
         if (!is_marker(update.kind) || first_index == index) first_index = index + 1;
         continue;
       }
-      const auto later = entries.updates.subspan(index + 1);
-      const auto next = std::ranges::find_if(
-          later, [](const Update& entry) { return !is_marker(entry.kind) || interrupts_event(entry); });
-      if (next == later.end()) return first_index;
-      const bool is_cut = interrupts_event(*next);
-      const bool has_same_time = entries.times_ns[index + 1 + (next - later.begin())] == entries.times_ns[index] ||
-                                 shares_source_event(update, *next);
-      if (!is_cut && !has_same_time) end_event(update);
-      if (is_cut || !has_same_time) first_index = index + 1;
+      const EventStep step = find_event_step(entries, index, is_complete);
+      if (step == EventStep::kUnknown) return first_index;
+      if (step == EventStep::kEnds) end_event(update);
+      if (step != EventStep::kContinues) first_index = index + 1;
     }
     return entries.size();
   }
@@ -70,8 +89,7 @@ class EventEndTrace final : public Trace {
       }
       if (!read_ahead(buffer.size())) {
         count = held_.updates.size();
-        const auto last = std::ranges::find_if(held_.updates.rbegin(), held_.updates.rend(), is_open);
-        if (!error_) end_event(*last);
+        end_events(held_.get_buffer(), !error_);
         break;
       }
     }

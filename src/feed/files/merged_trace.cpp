@@ -12,6 +12,13 @@
 namespace furlong {
 namespace {
 
+// The invalidation ends a feed event only if `update` did.
+void replace_with_invalidation(Update& update, std::uint8_t invalid_fields) noexcept {
+  const bool is_continuing = detail::continues_event(update);
+  update = make_invalidation(update.instrument_id, update.source_time_ns, invalid_fields);
+  if (is_continuing) continue_event(update);
+}
+
 class MergedTrace final : public BufferedTrace {
  public:
   MergedTrace(std::vector<TraceInput> inputs, const FileOptions& options)
@@ -75,7 +82,7 @@ class MergedTrace final : public BufferedTrace {
     if (id >= needs_definition_.size()) needs_definition_.resize(id + 1);
     if (entry->needs_definition) needs_definition_[id] = true;
     if (is_definition && !entry->is_new && detail::may_invalidate_instrument(update)) {
-      update = make_invalidation(id, update.source_time_ns, get_unknown_fields(update));
+      replace_with_invalidation(update, get_unknown_fields(update));
     } else if (is_definition && needs_definition_[id]) {
       needs_definition_[id] = !entry->is_new && overlap_.is_before_gap(time_ns_, input_index_);
       if (!needs_definition_[id]) emit_update(time_ns_, update);
@@ -106,8 +113,7 @@ class MergedTrace final : public BufferedTrace {
     }
     if (sources_[book->second]) return false;
     book_input_indexes_.erase(book);
-    update = make_invalidation(update.instrument_id, update.source_time_ns, kBookValid);
-    update.flags = 0;
+    replace_with_invalidation(update, kBookValid);
     return true;
   }
 

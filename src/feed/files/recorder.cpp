@@ -72,6 +72,9 @@ std::size_t Recorder::poll() {
   if (is_inside_event_ || get_fresh_until_ns() >= poll_time_ns_) record_freshness(!is_inside_event_, poll_time_ns_);
   totals_.update_count += update_count;
   if (poll_time_ns_ >= next_flush_ns_) {
+    // After a crash, the next run continues there, however long ago the last subscribed update was.
+    if (totals_.snapshot_count != 0 && !gap_cause_ && !is_inside_event_ && !queue_.has_backlog())
+      record_position(subscriber_.get_resume_position());
     // The queue's limit counts blocks, so while the writing thread is behind it gets only full ones.
     queue_.has_backlog() ? options_.report_liveness() : submit_block();  // Even an empty one reports a write error.
   }

@@ -126,6 +126,8 @@ class FileReplay final : public RecordingReplay {
     } else if (marker.kind == kSnapshotEndMarker && snapshot_position_) {
       const GapCause cause = find_gap_cause(marker).value_or(GapCause::kHostRecovery);
       jump_to(*std::exchange(snapshot_position_, std::nullopt), cause);
+    } else if (marker.kind == kLiveMarker) {
+      close_event();  // A recorder is stale until the end of a paused event, which no entry need have.
     }
   }
 

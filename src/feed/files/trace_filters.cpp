@@ -33,7 +33,9 @@ class RangeTrace final : public BufferedTrace {
                                   format_timestamp(input_.get_trace().get_start_time_ns()));
     }
     if (!has_state) return;
-    append_entry(0, make_freshness_marker(table.is_live()));
+    Update freshness = make_freshness_marker(table.is_live());
+    if (!table.is_live()) freshness.flags = kRefreshFlag;
+    append_entry(0, freshness);
     table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
     if (table.has_former_symbols()) table_ = std::move(table);
   }
@@ -103,12 +105,12 @@ class FlatTrace final : public BufferedTrace {
   std::int64_t get_start_time_ns() override { return input_.get_trace().get_start_time_ns(); }
 
  private:
+  static constexpr std::size_t kMaxHeldCount = 1U << 20U;
+
   bool decode_next() override {
     if (!input_.has_entry()) {
-      if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) != kMaxScheduledTimeNs) on_stale_period_();
-      const bool has_open_event = !open_event_.empty();
-      flush_event();
-      return has_open_event;
+      finish_output();
+      return false;
     }
     for (; input_.has_buffered_entry(); input_.advance()) convert_entry(input_.get_entry());
     return true;
@@ -140,6 +142,8 @@ class FlatTrace final : public BufferedTrace {
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
       is_inside_snapshot_ = false;
+    } else if (entry.kind == kPositionMarker && (entry.flags & kEndOfEventFlag) != 0) {
+      end_held_event();
     }
   }
 
@@ -157,34 +161,73 @@ class FlatTrace final : public BufferedTrace {
     // Each update becomes a message of its own, so only its flags can continue the event.
     if (detail::continues_event(update)) continue_event(update);
     detail::set_feed_step(update, detail::kFinalStep);
-    if (!std::exchange(is_event_paused_, false) && input_.get_time_ns() != output_time_ns_) flush_event();
-    output_time_ns_ = input_.get_time_ns();
-    if (on_stale_period_ && detail::continues_event(update)) return open_event_.push_back(update);
-    flush_event();
-    append_entry(output_time_ns_, update);
+    const std::int64_t time_ns = input_.get_time_ns();
+    if (!on_stale_period_) return append_entry(time_ns, update);
+    if (!is_stale() && time_ns != event_time_ns_) close_held_event();
+    if (std::exchange(is_snapshot_held_, is_inside_snapshot_ && is_stale()) && !is_snapshot_held_)
+      std::ranges::for_each(std::span(held_.updates).subspan(event_index_), continue_event);
+    event_time_ns_ = time_ns;
+    held_.append(time_ns, update);
+    if (!is_snapshot_held_ && !detail::continues_event(update)) close_held_event();
   }
 
+  [[nodiscard]] bool is_stale() const noexcept { return stale_since_ns_ != kMaxScheduledTimeNs; }
+
   // Without its stale marker, an event that paused would end where time advances. So it plays when it resumed.
-  void flush_event() {
-    for (const Update& update : open_event_) append_entry(output_time_ns_, update);
-    open_event_.clear();
+  void close_held_event() {
+    std::ranges::fill(std::span(held_.times_ns).subspan(event_index_), event_time_ns_);
+    event_index_ = held_.updates.size();
+    is_snapshot_held_ = false;
+    if (is_stale() && event_index_ < kMaxHeldCount) return;
+    for (std::size_t index = 0; index < event_index_; ++index)
+      append_entry(held_.times_ns[index], held_.updates[index]);
+    if (event_index_ != 0) output_time_ns_ = held_.times_ns.back();
+    held_.resize(0);
+    event_index_ = 0;
+  }
+
+  // At the current entry's time.
+  void end_held_event() {
+    if (event_index_ != held_.updates.size()) end_event(held_.updates.back());
+    event_time_ns_ = input_.get_time_ns();
+    close_held_event();
   }
 
   void convert_freshness(const Update& marker) {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
     if (marker.kind == kStaleMarker) {
       stale_since_ns_ = std::min(stale_since_ns_, input_.get_time_ns());
-      is_event_paused_ = true;
-    } else if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) < input_.get_time_ns()) {
-      on_stale_period_();
+      is_range_stale_ |= (marker.flags & kRefreshFlag) != 0;
+    } else if (is_stale()) {
+      if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) < input_.get_time_ns()) on_stale_period_();
+      is_range_stale_ = false;
+      end_held_event();  // A recorder is stale until the end of a paused event, which no entry need have.
     }
   }
 
+  // The end of a file would end an unfinished event, and make the state of a stale range fresh, so a feed gap cuts
+  // both.
+  void finish_output() {
+    if (is_stale()) on_stale_period_();
+    const bool is_cut = is_stale() && event_index_ != held_.updates.size() && (!is_snapshot_held_ || is_range_stale_);
+    if (is_cut) std::ranges::for_each(std::span(held_.updates).subspan(event_index_), continue_event);
+    stale_since_ns_ = kMaxScheduledTimeNs;
+    close_held_event();
+    if (is_cut) append_entry(output_time_ns_, make_feed_gap(source_time_ns_));
+  }
+
   void emit_feed_gap(std::uint64_t missing_count) {
-    flush_event();
     if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
-    // Without freshness markers, only the gap can end the old values at the start of the stale period before it.
+    if (!is_stale()) close_held_event();
+    // Without freshness markers, only the gap can end the old values at the start of the stale period before it. The
+    // updates of that period become an event that it cuts, so none is fresh.
     output_time_ns_ = std::max(output_time_ns_, std::min(stale_since_ns_ + 1, input_.get_time_ns()));
+    for (Update& update : held_.updates) {
+      continue_event(update);
+      append_entry(output_time_ns_, update);
+    }
+    held_.resize(0);
+    event_index_ = 0;
     const std::int64_t source_time_ns = input_.get_entry().source_time_ns;
     append_entry(output_time_ns_, make_feed_gap(source_time_ns != 0 ? source_time_ns : source_time_ns_, missing_count));
     has_output_gap_ = true;
@@ -209,11 +252,17 @@ class FlatTrace final : public BufferedTrace {
   std::function<void()> on_stale_period_;
   std::int64_t stale_since_ns_ = kMaxScheduledTimeNs;
   MarketTable table_;                // The input's state, while needs_defaults().
-  std::int64_t output_time_ns_ = 0;  // Of the last update or feed gap.
+  std::int64_t output_time_ns_ = 0;  // Of the last feed gap or held update that was emitted.
   std::int64_t source_time_ns_ = 0;
   std::optional<Update> snapshot_update_;  // The last one that was read.
-  std::vector<Update> open_event_;         // Updates at output_time_ns_ that are held while their event continues.
-  bool is_event_paused_ = false;           // A stale marker has followed the last update.
+  // With on_stale_period_: the updates of the current stale period, and from event_index_ on those of an open event.
+  TraceBlock held_;
+  std::size_t event_index_ = 0;
+  std::int64_t event_time_ns_ = 0;  // When that event would play.
+  // That event is a snapshot that was read while stale. It can be old or inside an event, so unless a live marker
+  // follows, it becomes a part of the next event.
+  bool is_snapshot_held_ = false;
+  bool is_range_stale_ = false;  // The input is a range that has been stale from its start.
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
   bool has_output_gap_ = false;
