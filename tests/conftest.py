@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 
-from furlong_scenario.sandbox import call_in_sandbox
 from support.bridged_cluster import run_bridged_test
 from support.loopback_cluster import LoopbackCluster
 from support.namespaces import require_sandbox_command
@@ -56,7 +55,7 @@ def pytest_pyfunc_call(pyfuncitem):
         return None
     require_sandbox_command()
     arguments = {name: pyfuncitem.funcargs[name] for name in inspect.signature(pyfuncitem.function).parameters}
-    call_in_sandbox(run_bridged_test, pyfuncitem.function, arguments)
+    run_bridged_test(pyfuncitem.function, arguments)
     return True
 
 

@@ -1,8 +1,10 @@
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <chrono>
 #include <memory>
+#include <set>
 #include <sstream>
 #include <system_error>
 #include <thread>
@@ -61,20 +63,25 @@ Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, co
 }
 
 // The UDP sockets in this network namespace that are bound to the group's port, on its address or on any.
+// While other sockets open and close, one pass over the table can repeat or omit a row.
 std::size_t count_group_sockets(const Endpoint& group) {
-  std::size_t socket_count = 0;
-  std::ifstream table("/proc/net/udp");
-  if (!table) throw_errno("cannot read /proc/net/udp");
-  for (std::string line; std::getline(table, line);) {
-    std::string row_number;
-    std::string local_endpoint;
-    std::istringstream(line) >> row_number >> local_endpoint;
-    const auto is_bound_to = [&](std::uint32_t address) {
-      return local_endpoint == fmt::format("{:08X}:{:04X}", htonl(address), group.port);
-    };
-    if (is_bound_to(group.address) || is_bound_to(INADDR_ANY)) ++socket_count;
+  constexpr int kPassCount = 5;
+  constexpr int kInodeColumnIndex = 9;
+  std::set<std::string> inodes;
+  for (int pass_index = 0; pass_index < kPassCount; ++pass_index) {
+    std::ifstream table("/proc/net/udp");
+    if (!table) throw_errno("cannot read /proc/net/udp");
+    for (std::string line; std::getline(table, line);) {
+      std::istringstream row(line);
+      std::array<std::string, kInodeColumnIndex + 1> columns;
+      for (std::string& column : columns) row >> column;
+      const auto is_bound_to = [&](std::uint32_t address) {
+        return columns[1] == fmt::format("{:08X}:{:04X}", htonl(address), group.port);
+      };
+      if (is_bound_to(group.address) || is_bound_to(INADDR_ANY)) inodes.insert(columns[kInodeColumnIndex]);
+    }
   }
-  return socket_count;
+  return inodes.size();
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 import re
 import socket
+import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -8,6 +10,15 @@ from support.loopback_cluster import wait_until
 from support.namespaces import run_in_namespaces
 
 pytestmark = pytest.mark.sanitize
+
+SOCKET_CHURN_PROGRAM = """
+import socket, time
+end_time = time.monotonic() + 60
+while time.monotonic() < end_time:
+    sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(50)]
+    for each in sockets:
+        each.bind(("127.0.0.1", 0))
+"""
 
 
 def run_doctor(cluster, *options, expected_status=0):
@@ -59,6 +70,21 @@ def test_second_socket_on_the_feed_group_is_a_warning(cluster, bound_address):
     cluster.start_command("publisher", cluster.config_path, "--host", "alpha")
     wait_until(lambda: f":{cluster.base_port + 10:04X} " in Path("/proc/net/udp").read_text(), "the line is bound")
     check_without_and_with_capture()
+
+
+def test_socket_count_is_exact_while_other_sockets_open_and_close(cluster):
+    """The kernel returns /proc/net/udp in several reads, between which its rows shift."""
+    cluster.edit_config("0.0.0.0:", "239.255.71.1:")
+    with ExitStack() as sockets:
+        sockets.callback(cluster.start_program([sys.executable, "-c", SOCKET_CHURN_PROGRAM]).kill)
+        for _ in range(200):
+            capture = sockets.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+            capture.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            capture.bind(("239.255.71.1", cluster.base_port + 10))
+        for _ in range(4):
+            doctor = cluster.start_command("doctor", cluster.config_path, "--host", "alpha", "--noise-duration", "1ms")
+            doctor.wait()
+            assert "other_socket_count=200;" in doctor.log_path.read_text()
 
 
 def test_strict_fails_for_warning(cluster):

@@ -67,6 +67,17 @@ TEST_F(SenderTest, FullBufferOfOneUnicastHostDoesNotDelayAnother) {
   EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{1, 2, 3}));
 }
 
+TEST_F(SenderTest, ReportsNoWorkWhileTheSendBufferIsFull) {
+  records_only_live_data = true;
+  blocked_address = config.live_group;
+  publish_trades(2, kStartNs + 1);
+  EXPECT_FALSE(sender.poll(kStartNs + 1));
+  EXPECT_FALSE(sender.poll(kStartNs + 2));
+  blocked_address = 0;
+  EXPECT_TRUE(sender.poll(kStartNs + 3));
+  EXPECT_EQ(batch_sizes, (std::vector<std::uint64_t>{2}));
+}
+
 TEST_F(SenderTest, LeavesUpdatesThatOriginateDuringAPollToTheNextBatch) {
   publish_trades(2, kStartNs + 100);
   publish_trades(3, kStartNs + 200);

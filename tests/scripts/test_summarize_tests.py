@@ -24,10 +24,10 @@ def test_summary_counts_what_ctest_and_pytest_report(source_directory, tmp_path)
     result = subprocess.run([source_directory / "scripts/summarize-tests", "cpp.xml", "python.xml"], **options)
     assert result.returncode == 1
     assert result.stdout.splitlines() == [
-        "FAILED [cpp] fails",
-        "FAILED [cpp] has_no_program",
         "SKIPPED [cpp] skips: needs root",
         "SKIPPED [python] test_skips: needs data",
+        "FAILED [cpp] fails",
+        "FAILED [cpp] has_no_program",
         'FAILED [python] test_has_no_fixture: failed on setup with "OSError: no port"',
         "2 passed, 3 failed, 2 skipped",
     ]

@@ -18,6 +18,8 @@
 #include <sstream>
 #include <vector>
 
+#include "furlong/clock.hpp"
+
 namespace {
 int injected_errno = 0;  // Unless 0, sendmsg fails with it.
 }  // namespace
@@ -355,6 +357,35 @@ TEST(UdpSocket, StopsAtADatagramBoundaryWhenTheSendBufferIsFull) {
     EXPECT_EQ(consumed_size % 1472, 0);
     EXPECT_EQ(sender.get_statistics().sends_blocked.get(), 1);
     EXPECT_EQ(sender.get_statistics().send_errors.get(), 0);
+  });
+}
+
+// The sends of this network namespace that the kernel refused for a full buffer.
+std::int64_t read_send_buffer_error_count() {
+  std::ifstream file("/proc/thread-self/net/snmp");
+  std::string line;
+  while (std::getline(file, line) && !line.starts_with("Udp:")) continue;
+  std::istringstream names(line);
+  for (std::string name, value; names >> name && file >> value;) {
+    if (name == "SndbufErrors") return std::stoll(value);
+  }
+  return -1;
+}
+
+TEST(UdpSocket, RetriesABlockedDestinationAtMostOnceIn50Microseconds) {
+  run_in_namespace([] {
+    run_shell("tc qdisc add dev veth-a root tbf rate 8bit burst 70k limit 100m");
+    SocketOptions options = make_options(kVethA);
+    options.send_buffer_bytes = 100'000;
+    UdpSocket sender(options);
+    const Datagram bytes = make_bytes(1000 * 1472);
+    const std::int64_t start_ns = get_time_ns();
+    for (int count = 0; count < 10'000; ++count) ASSERT_LT(sender.send({kGroup, 9}, {bytes, 1472}), bytes.size());
+    const std::int64_t max_attempt_count = 1 + (get_time_ns() - start_ns) / (50 * kMicrosecondNs);
+    EXPECT_THAT(read_send_buffer_error_count(), ::testing::AllOf(::testing::Gt(0), ::testing::Le(max_attempt_count)));
+
+    run_shell("tc qdisc delete dev veth-a root");
+    EXPECT_EQ(sender.send({kGroup, 9}, {std::span(bytes).first(1472), 1472}), 1472);
   });
 }
 

@@ -100,7 +100,7 @@ bool Sender::poll(std::int64_t now_ns) noexcept {
       state_.reset();
     }
   }
-  return has_batch;
+  return has_batch && batch_.bytes.empty();
 }
 
 // A closed window only slows a backlog, and not even that if the ring could overwrite it.

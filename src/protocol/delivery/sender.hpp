@@ -38,7 +38,7 @@ class Sender {
   Sender(const HostContext& context, const SegmentView& view, std::size_t path_index = 0, PathRace* race = nullptr);
 
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t now_ns) noexcept;
-  // Sends at most one batch. Returns whether it did any work.
+  // Sends at most one batch. Returns whether it completed one, so a thread may sleep while a send buffer is full.
   bool poll(std::int64_t now_ns) noexcept;
 
   // For a gateway that is no longer active. The next poll starts at the head of the ring.

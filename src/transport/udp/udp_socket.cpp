@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "furlong/clock.hpp"
 #include "transport/udp/socket_setup.hpp"
 
 namespace furlong {
@@ -18,6 +19,10 @@ constexpr unsigned kTargetReceiveSize = 1U << 16U;
 
 // After this many batches UDP_SEGMENT is tried again, since its failure may concern one route or one moment.
 constexpr unsigned kSegmentationRetrySendCount = 256;
+
+// Without a multicast route, the kernel allocates a route entry for each attempt, and frees it only after an RCU grace
+// period. A million a second can stall the machine. A link of 25 Gbit/s sends 156 kB in this time.
+constexpr std::int64_t kBlockedRetryIntervalNs = 50 * kMicrosecondNs;
 
 }  // namespace
 
@@ -74,7 +79,7 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
     const std::size_t size = std::min(batch.bytes.size() - consumed_size, get_max_send_size(datagram_size));
-    const auto [sent_size, error] = send_once(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
+    const auto [sent_size, error] = send_unless_blocked(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
     if (options_.path != nullptr) {
       options_.path->expected_count.add();
       options_.path->record_delivery(error == 0 || error == EAGAIN ? 1 : 0, error == 0);
@@ -90,6 +95,19 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
     consumed_size += error != 0 ? size : sent_size;
   }
   return consumed_size;
+}
+
+SendResult UdpSocket::send_unless_blocked(const Endpoint& destination, const DatagramBatch& batch) noexcept {
+  if (destination == blocked_destination_) [[unlikely]] {
+    if (get_time_ns() < next_retry_ns_) return {0, EAGAIN};
+    blocked_destination_.reset();
+  }
+  const SendResult result = send_once(destination, batch);
+  if (result.error == EAGAIN) [[unlikely]] {
+    blocked_destination_ = destination;
+    next_retry_ns_ = get_time_ns() + kBlockedRetryIntervalNs;
+  }
+  return result;
 }
 
 SendResult UdpSocket::send_once(const Endpoint& destination, const DatagramBatch& batch) noexcept {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "metrics/counters.hpp"
@@ -43,7 +44,8 @@ class UdpSocket final : public DatagramSink {
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket() override;
 
-  // `batch` may exceed the limits of one UDP_SEGMENT send.
+  // `batch` may exceed the limits of one UDP_SEGMENT send. For 50 us after a send has met a full buffer, another to
+  // that destination consumes nothing, without a system call.
   std::size_t send(const Endpoint& destination, const DatagramBatch& batch) noexcept override;
   [[nodiscard]] ReceiveResult receive() noexcept { return receive(*buffers_); }
   // With buffers of its own, a second thread may receive at the same time. Each datagram goes to one of the two.
@@ -62,6 +64,7 @@ class UdpSocket final : public DatagramSink {
   [[nodiscard]] const SocketStatistics& get_statistics() const noexcept { return *statistics_; }
 
  private:
+  [[nodiscard]] SendResult send_unless_blocked(const Endpoint& destination, const DatagramBatch& batch) noexcept;
   [[nodiscard]] SendResult send_once(const Endpoint& destination, const DatagramBatch& batch) noexcept;
   // Appends up to message_limit messages to the message_count in `buffers`. Returns whether the queue had fewer.
   [[nodiscard]] bool receive_messages(ReceiveBuffers& buffers, unsigned message_limit,
@@ -73,6 +76,8 @@ class UdpSocket final : public DatagramSink {
   SendQueues send_queues_;
   Offloads offloads_ = get_offloads();
   unsigned unsegmented_send_count_ = 0;  // Remaining, after a failure of UDP_SEGMENT.
+  std::optional<Endpoint> blocked_destination_;
+  std::int64_t next_retry_ns_ = 0;  // For that destination.
   std::shared_ptr<SocketStatistics> statistics_ = std::make_shared<SocketStatistics>();
   std::shared_ptr<ReceiveBuffers> buffers_;
 };

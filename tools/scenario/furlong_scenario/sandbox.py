@@ -10,6 +10,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import traceback
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -48,7 +49,7 @@ def get_search_path() -> str:
 
 
 def call_in_sandbox(function: Callable[..., Result], *arguments: Any) -> Result:
-    """The function, its arguments and its result must be picklable. A ScenarioError propagates."""
+    """The function, its arguments and its result must be picklable. Any exception becomes a ScenarioError."""
     read_descriptor, write_descriptor = os.pipe()
     with open(read_descriptor, "rb") as results:
         with open(write_descriptor, "wb"):
@@ -76,6 +77,11 @@ def call_in_sandbox(function: Callable[..., Result], *arguments: Any) -> Result:
     return result
 
 
+def describe_exception(error: BaseException, frame: traceback.FrameSummary) -> str:
+    """Starts with the statement, because a summary may shorten the message."""
+    return f"{os.path.basename(frame.filename)}:{frame.lineno} `{frame.line}`: {type(error).__name__}: {error}"
+
+
 def serve_call(result_descriptor: int) -> None:
     signal.signal(signal.SIGTTOU, signal.SIG_IGN)
     function, arguments = pickle.load(sys.stdin.buffer)
@@ -83,6 +89,9 @@ def serve_call(result_descriptor: int) -> None:
         result = function(*arguments)
     except ScenarioError as error:
         result = error
+    except Exception as error:
+        traceback.print_exc()
+        result = ScenarioError(describe_exception(error, traceback.extract_tb(error.__traceback__)[-1]))
     with open(result_descriptor, "wb") as results:
         pickle.dump(result, results)
 
