@@ -4,10 +4,12 @@
 #include <sys/resource.h>
 
 #include <memory>
+#include <optional>
 #include <stdexcept>
 
 #include "cli/host_selection.hpp"
 #include "cli/stop_signal.hpp"
+#include "config/host_list.hpp"
 #include "node/logging.hpp"
 
 namespace furlong {
@@ -52,15 +54,20 @@ ServiceDefinition define_daemon(const std::string& command, const HostArguments&
 }
 
 // `furlong publisher` for each stream that the host publishes from a [feed], or `furlong metrics` for each other one.
-std::vector<ServiceDefinition> define_stream_daemons(const std::string& command, HostArguments arguments) {
-  const ClusterFile file = load_cluster_file(arguments.config_path);
-  if (!file.has_stream_tables()) throw ConfigError("the file has no [[streams]] any more, which needs a restart");
-  const HostConfig& host = select_host(file.shared.cluster, arguments.host_name);
+// It first replaces `running`, which is empty at the start, with the current file, unless the host's daemons refuse
+// that.
+std::vector<ServiceDefinition> define_stream_daemons(const std::string& command, HostArguments arguments,
+                                                     std::optional<ClusterFile>& running) {
+  ClusterFile reloaded = load_cluster_file(arguments.config_path);
+  if (running) require_reloadable(*running, reloaded, select_host(running->shared.cluster, arguments.host_name));
+  const HostConfig host = select_host(reloaded.shared.cluster, arguments.host_name);
+  const ClusterFile& file = running.emplace(std::move(reloaded));
   std::vector<ServiceDefinition> services;
   for (const Config* config : list_host_streams(file, host.name, Role::kPublisher)) {
     arguments.stream = config->cluster.stream;
     if (config->has_feed_table == (command == "publisher")) services.push_back(define_daemon(command, arguments));
   }
+  for (ServiceDefinition& service : services) service.is_independent = true;
   if (services.empty()) spdlog::warn(R"(host "{}" has no stream for `furlong {}`)", host.name, command);
   return services;
 }
@@ -71,7 +78,8 @@ void supervise_daemon(const std::string& command, const HostArguments& arguments
                       const std::vector<std::string>& handler_command) {
   if (handler_command.empty() && is_of_one_stream(command) && arguments.stream.empty() &&
       load_cluster_file(arguments.config_path).has_stream_tables()) {
-    return supervise_services([&] { return define_stream_daemons(command, arguments); });
+    std::optional<ClusterFile> running;
+    return supervise_services([&] { return define_stream_daemons(command, arguments, running); });
   }
   ServiceDefinition service = define_daemon(command, arguments);
   if (!handler_command.empty()) {

@@ -3,18 +3,18 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <chrono>
+#include <optional>
 
+#include "node/keepalive_thread.hpp"
 #include "node/logging.hpp"
 #include "node/version.hpp"
 #include "transport/udp/address.hpp"
 
 namespace furlong {
 
-DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role,
-                             std::function<void()> periodic_task)
-    : progress_(config.cluster), config_(config), host_(host), role_(role), periodic_task_(std::move(periodic_task)) {
+DaemonMonitor::DaemonMonitor(const Config& config, const HostConfig& host, Role role, Options options)
+    : progress_(config.cluster), config_(config), host_(host), role_(role), options_(std::move(options)) {
   const bool names_stream = role == Role::kPublisher && config.cluster.shares_ports();
   configure_daemon_logging(
       fmt::format("{} {}{}", get_name(role), host.name, names_stream ? " " + config.cluster.stream : ""));
@@ -36,21 +36,19 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
                has_one_stream ? "stream=" + config_.cluster.stream + " " : "", format_address(host_.address),
                host_.directory, get_version(), describe_formats());
   start_exporter();
-  notifier_.send_state("READY=1");
-  constexpr std::int64_t kMaxPeriodNs = 100 * kMillisecondNs;
-  const std::int64_t timeout_ns = notifier_.get_watchdog_timeout_ns();
-  const std::chrono::nanoseconds period(timeout_ns > 0 ? std::min(timeout_ns / 4, kMaxPeriodNs) : kMaxPeriodNs);
-  std::int64_t next_keepalive_ns = 0;
+  progress_.report_pass();
+  std::optional<KeepaliveThread> keepalive(std::in_place, notifier_,
+                                           [this](std::int64_t timeout_ns, std::int64_t now_ns) {
+                                             if (options_.check_progress && options_.check_progress())
+                                               progress_.report_pass();
+                                             return progress_.check_liveness(timeout_ns, now_ns);
+                                           });
   for (std::uint64_t count = 1; !stop_token.stop_requested(); ++count) {
-    const std::int64_t now_ns = get_time_ns();
-    if (timeout_ns > 0 && now_ns >= next_keepalive_ns && progress_.check_liveness(timeout_ns, now_ns)) {
-      notifier_.send_state("WATCHDOG=1");
-      next_keepalive_ns = now_ns + timeout_ns / 8;
-    }
-    if (periodic_task_) periodic_task_();
+    if (options_.periodic_task) options_.periodic_task();
     if (count % 16 == 0) start_exporter();
-    condition_.wait_for(lock, stop_token, period, [] { return false; });
+    condition_.wait_for(lock, stop_token, std::chrono::milliseconds(100), [] { return false; });
   }
+  keepalive.reset();
   notifier_.send_state("STOPPING=1");
 }
 
@@ -58,7 +56,7 @@ void DaemonMonitor::run_thread(const std::stop_token& stop_token) {
 void DaemonMonitor::start_exporter() {
   if (is_exporting_ || config_.metrics.base_port == 0) return;
   try {
-    start_metrics_exporter(config_, host_, role_);
+    start_metrics_exporter(config_, host_, role_, options_.running_file);
     is_exporting_ = true;
   } catch (const std::runtime_error& error) {
     if (!std::exchange(has_exporter_failed_, true)) spdlog::error("{}; retrying", error.what());

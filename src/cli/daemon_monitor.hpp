@@ -13,13 +13,19 @@
 
 namespace furlong {
 
-// A thread that does everything in a daemon that could block: it serves metrics, reports to the supervisor, and feeds
-// the watchdog for as long as the main loop makes progress.
+// A thread that does everything in a daemon that could block, and another that feeds the watchdog for as long as the
+// main loop makes progress.
 class DaemonMonitor {
  public:
-  // Construct it before the main thread is pinned, since a new thread inherits the affinity. The thread calls
-  // periodic_task at least every 100 ms. `config` and `host` must outlive this object.
-  DaemonMonitor(const Config& config, const HostConfig& host, Role role, std::function<void()> periodic_task = {});
+  struct Options {
+    std::function<void()> periodic_task;        // It runs every 100 ms, and may block.
+    std::function<bool()> check_progress;       // For a daemon that does not call report_progress. It must not block.
+    std::shared_ptr<RunningFile> running_file;  // Of a daemon that serves several streams.
+  };
+
+  // Construct it before the main thread is pinned, since a new thread inherits the affinity. `config` and `host` must
+  // outlive this object.
+  DaemonMonitor(const Config& config, const HostConfig& host, Role role, Options options = {});
 
   void report_ready();
   void report_progress() noexcept { progress_.report_pass(); }
@@ -32,7 +38,7 @@ class DaemonMonitor {
   const Config& config_;
   const HostConfig& host_;
   Role role_;
-  std::function<void()> periodic_task_;
+  Options options_;
   ServiceNotifier notifier_;
   bool is_exporting_ = false;
   bool has_exporter_failed_ = false;

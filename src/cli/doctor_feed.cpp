@@ -65,10 +65,13 @@ Finding listen_to_lines(const FeedConfig& feed, const ClusterConfig& cluster, co
 // The UDP sockets in this network namespace that are bound to the group's port, on its address or on any.
 // While other sockets open and close, one pass over the table can repeat or omit a row.
 std::size_t count_group_sockets(const Endpoint& group) {
-  constexpr int kPassCount = 5;
+  constexpr int kMinUnchangedPassCount = 10;
+  constexpr int kMaxPassCount = 50;
   constexpr int kInodeColumnIndex = 9;
   std::set<std::string> inodes;
-  for (int pass_index = 0; pass_index < kPassCount; ++pass_index) {
+  for (int pass_index = 0, unchanged_count = 0; unchanged_count < kMinUnchangedPassCount && pass_index < kMaxPassCount;
+       ++pass_index) {
+    const std::size_t earlier_count = inodes.size();
     std::ifstream table("/proc/net/udp");
     if (!table) throw_errno("cannot read /proc/net/udp");
     for (std::string line; std::getline(table, line);) {
@@ -80,6 +83,7 @@ std::size_t count_group_sockets(const Endpoint& group) {
       };
       if (is_bound_to(group.address) || is_bound_to(INADDR_ANY)) inodes.insert(columns[kInodeColumnIndex]);
     }
+    unchanged_count = inodes.size() == earlier_count ? unchanged_count + 1 : 0;
   }
   return inodes.size();
 }

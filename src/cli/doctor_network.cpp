@@ -10,6 +10,7 @@
 #include "config/config.hpp"
 #include "config/config_authentication.hpp"
 #include "config/config_values.hpp"
+#include "config/key_access.hpp"
 #include "config/key_file.hpp"
 #include "metrics/statistics_file.hpp"
 #include "node/host_diagnosis.hpp"
@@ -199,6 +200,9 @@ Finding check_authentication(const Config& config, const HostConfig& host) {
   const ClusterConfig& cluster = config.cluster;
   const bool has_live_feed = host.is_publisher && config.feed.source == FeedSourceKind::kUdp;
   try {
+    // This process's group is not that of the daemons.
+    if (struct stat status{}; stat(get_stream_path(host.directory, cluster.stream, ".segment").c_str(), &status) == 0)
+      require_private_keys(cluster, status.st_gid);
     check_keys(cluster, has_live_feed);
   } catch (const KeyAccessError& error) {
     return {kSkipped, error.what(), "run this as the daemons' user"};
@@ -208,6 +212,11 @@ Finding check_authentication(const Config& config, const HostConfig& host) {
   if (!is_statistics_access_denied(host.directory, cluster.stream) &&
       find_rising_counter(cluster, host, Counter::kDatagramsUnauthenticated)) {
     return {kError, "datagrams_unauthenticated is rising", "give every host the same network.key_file, and reload"};
+  }
+  if (has_live_feed && !is_statistics_access_denied(host.directory, cluster.stream) &&
+      find_rising_counter(cluster, host, Counter::kFeedDatagramsDropped)) {
+    return {kError, "feed_datagrams_dropped is rising",
+            "the publisher's log has the sender and the reason; give the feed's sender the same key as this host"};
   }
   const auto describe_keys = [](const auto& keys) { return keys ? "key" : "none"; };
   return {kOk, fmt::format("cluster={}{}{}", describe_keys(cluster.keys), has_live_feed ? " feed=" : "",
@@ -225,6 +234,13 @@ Finding check_clock_offset(const ClusterConfig& cluster, const HostConfig& host)
     return {kError, "the host has no bound on the publisher's clock, so no price is fresh",
             fmt::format("start a publisher and its recovery server, and allow UDP ports {} to {} between the hosts",
                         cluster.base_port, cluster.get_endpoint(0, Port::kSender).port)};
+  }
+  // A publisher without a feed repeats its last origin time, so apparent_age_ns is then the feed's silence.
+  if (const StaleReason reason = diagnose_segment(file->get_view()); reason >= StaleReason::kHostLink) {
+    const bool is_closed = is_market_closed(file->get_view(), *head, get_time_ns());
+    return {is_closed ? kSkipped : kWarning,
+            fmt::format("no price is fresh, because {}: reason={}", describe_reason(reason), get_name(reason)),
+            "see that reason in docs/runbook.md; a larger max_age would only make old prices fresh"};
   }
   if ((head->flags & kOriginFlag) != 0) return {kOk, "this host is the active publisher"};
   const auto age_ns = static_cast<std::int64_t>((*writer->counters)[Counter::kApparentAgeNs].get());

@@ -31,10 +31,10 @@ void run_stream_pool(Role role, const ClusterFile& file, const HostConfig& host,
   const Config& config =
       *std::ranges::max(streams, {}, [](const Config* other) { return other->cluster.max_instruments; });
   std::optional<StreamPool> pool;  // The monitor uses it only after report_ready, and stops first.
-  DaemonMonitor monitor(config, find_host(config.cluster, host.name), role, [&] {
-    if (pool->check_progress()) monitor.report_progress();
-  });
-  pool.emplace(file, host.name, role);
+  const auto running_file = std::make_shared<RunningFile>(file.shared.cluster.file);
+  DaemonMonitor monitor(config, find_host(config.cluster, host.name), role,
+                        {.check_progress = [&] { return pool->check_progress(); }, .running_file = running_file});
+  pool.emplace(file, host.name, role, running_file);
   monitor.report_ready();
   constexpr timespec kInterval{0, 100 * kMillisecondNs};
   for (; !is_stop_requested; nanosleep(&kInterval, nullptr)) pool->maintain_streams();

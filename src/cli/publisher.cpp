@@ -24,7 +24,7 @@ void run_publisher(const ClusterFile& file, const HostArguments& arguments,
   }
   raise_daemon_priority(host);
   FeedPublisher publisher(config, host);
-  DaemonMonitor monitor(config, host, Role::kPublisher, [&] { publisher.maintain_feed(); });
+  DaemonMonitor monitor(config, host, Role::kPublisher, {.periodic_task = [&] { publisher.maintain_feed(); }});
   publisher.start();
   monitor.report_ready();
   while (!is_stop_requested.load(std::memory_order_relaxed)) {

@@ -19,6 +19,7 @@
 #include "config/config.hpp"
 #include "config/config_values.hpp"
 #include "furlong/clock.hpp"
+#include "node/keepalive_thread.hpp"
 #include "os/process_status.hpp"
 
 namespace furlong {
@@ -83,7 +84,8 @@ std::uint64_t measure_cpu_ticks(pid_t process_id, bool may_have_children) {
   std::uint64_t cpu_ticks = 0;
   for (const ProcessStatus& process : processes) {
     for (const ProcessStatus& thread : find_threads(process.process_id)) {
-      if (thread.name == "furlong-monitor" || thread.name == "furlong-sender" || thread.name == "furlong-groups")
+      if (thread.name == "furlong-monitor" || thread.name == "furlong-sender" || thread.name == "furlong-groups" ||
+          thread.name == KeepaliveThread::kName)
         continue;
       cpu_ticks += thread.cpu_ticks;
     }
@@ -221,8 +223,10 @@ void Supervisor::spawn_process(Service& service) {
 }
 
 bool Supervisor::is_every_daemon_ready() const {
-  return std::ranges::all_of(services_,
-                             [](const Service& service) { return service.was_ready || !service.definition.is_daemon; });
+  return std::ranges::all_of(services_, [](const Service& service) {
+    return service.was_ready || !service.definition.is_daemon ||
+           (service.definition.is_independent && service.has_failed);
+  });
 }
 
 Supervisor::Event Supervisor::handle_events() {
@@ -301,7 +305,10 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
   // A service that reports no readiness has started once it has run for kShortRunNs, unless it exits with an error.
   if (!service.definition.is_daemon && WIFSIGNALED(wait_status) && get_time_ns() - service.start_time_ns >= kShortRunNs)
     service.was_ready = true;
-  if (is_own_failure(wait_status) && !service.was_ready && service.definition.is_start_failure_fatal) {
+  service.has_failed = service.has_failed || is_own_failure(wait_status);
+  const auto has_failed_start = [](const Service& other) { return other.has_failed && !other.was_ready; };
+  if (has_failed_start(service) && service.definition.is_start_failure_fatal &&
+      (!service.definition.is_independent || std::ranges::all_of(services_, has_failed_start))) {
     if (WEXITSTATUS(wait_status) == EX_CONFIG) throw ConfigError(event);
     throw std::runtime_error(event);
   }

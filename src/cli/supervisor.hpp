@@ -22,7 +22,8 @@ struct ServiceDefinition {
   // Empty: this executable. Another program may be a script, so its service comprises every descendant of the
   // supervisor, which must have no other service.
   std::string program;
-  std::string identity;  // What else makes a service of the same name another one, such as its host's address.
+  std::string identity;         // What else makes a service of the same name another one, such as its host's address.
+  bool is_independent = false;  // The others are of use without it, so its failed start is fatal only if all fail.
 };
 
 // Runs subcommands of this executable as child processes, which the kernel kills if the supervisor dies.
@@ -61,6 +62,7 @@ class Supervisor {
     ServiceDefinition definition;
     pid_t process_id = 0;      // 0 while it is not running.
     bool was_ready = false;    // In any run.
+    bool has_failed = false;   // In any run.
     bool is_ready = false;     // In this run.
     bool is_stopping = false;  // It is not restarted.
     int short_run_count = 0;   // Consecutive.

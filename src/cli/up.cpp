@@ -99,16 +99,12 @@ std::vector<ServiceDefinition> define_feed_services(const ClusterFile& file, con
 // if they refuse it.
 ClusterFile reload_file(const ClusterFile& running, const UpOptions& options) {
   ClusterFile file = load_cluster_file(running.shared.path);
-  if (file.has_stream_tables() != running.has_stream_tables())
-    throw ConfigError("the file changed between `stream` and [[streams]], which needs a restart");
-  for (const Config& config : running.streams) require_same_partitions(config.cluster, file);
+  for (const HostConfig& host : select_hosts(file.shared, options.host_names)) require_reloadable(running, file, host);
   for (Config& config : file.streams) {
     const auto previous = std::ranges::find_if(running.streams, [&](const Config& other) {
       return !file.has_stream_tables() || other.cluster.stream == config.cluster.stream;
     });
     if (previous == running.streams.end()) continue;
-    require_reloadable(previous->cluster, config.cluster);
-    if (options.host_names.empty()) require_same_publishers(previous->cluster, config.cluster);
     std::vector<HostConfig> hosts = config.cluster.hosts;
     config = *previous;
     config.cluster.set_hosts(std::move(hosts));

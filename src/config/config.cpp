@@ -204,9 +204,7 @@ void share_id_limits(std::span<Config> partitions) {
   }
 }
 
-}  // namespace
-
-ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
+ClusterFile read_cluster_file(std::string_view text, const std::string& path) {
   const toml::table document = parse_toml(text, path);
   ConfigTable root(document, path, "");
   ClusterFile file{.shared = {.path = path}};
@@ -270,6 +268,15 @@ ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
   read_batch_intervals(partition_tables, file);
   validate_streams(partition_tables, host_tables, hosts, file);
   validate_sites({network_table, site_tables, host_tables, subnet_tables}, file);
+  return file;
+}
+
+}  // namespace
+
+ClusterFile parse_cluster_file(std::string_view text, const std::string& path) {
+  ClusterFile file = read_cluster_file(text, path);
+  file.shared.cluster.file = std::make_shared<const ClusterFile>(file);
+  for (Config& config : file.streams) config.cluster.file = file.shared.cluster.file;
   return file;
 }
 

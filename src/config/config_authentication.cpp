@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "config/key_access.hpp"
 #include "config/key_file.hpp"
 
 namespace furlong {
@@ -48,18 +49,21 @@ AuthenticationConfig read_authentication(ConfigTable& table) {
 void set_key_stores(const AuthenticationConfig& network, const AuthenticationConfig& feed, Config& config) {
   ClusterConfig& cluster = config.cluster;
   const bool is_required = !network.is_disabled && requires_key(cluster);
+  cluster.key_path = network.key_path;
   cluster.keys = make_key_store(kClusterKeyPurpose, config, network.key_path,
                                 is_required ? describe_missing_key("the cluster", "network") : "");
   if (feed.is_disabled) return;
   const bool is_feed_key_required =
       is_required || (!network.is_disabled && !std::ranges::all_of(config.feed.sender_addresses, is_loopback_address));
-  cluster.feed_keys = make_key_store(kFeedKeyPurpose, config, feed.key_path.empty() ? network.key_path : feed.key_path,
+  cluster.feed_key_path = feed.key_path.empty() ? network.key_path : feed.key_path;
+  cluster.feed_keys = make_key_store(kFeedKeyPurpose, config, cluster.feed_key_path,
                                      is_feed_key_required ? describe_missing_key("the live feed", "feed") : "");
 }
 
 void check_keys(const ClusterConfig& cluster, bool has_live_feed) {
   if (cluster.keys) static_cast<void>(cluster.keys->make_keys());
   if (cluster.feed_keys && has_live_feed) static_cast<void>(cluster.feed_keys->make_keys());
+  require_private_keys(cluster);
 }
 
 }  // namespace furlong

@@ -88,7 +88,7 @@ const toml::node* ConfigTable::find_node(std::string_view key) {
 }
 
 ConfigTable ConfigTable::get_table(std::string_view key) {
-  static const toml::table empty_table;
+  static const toml::table& empty_table = *new toml::table;  // Never destroyed: a reload can run during exit.
   accept_key(key);
   ConfigTable result(empty_table, path_, "");
   result.layers_.clear();

@@ -8,13 +8,11 @@ namespace furlong {
 // steps in order (a feed for the new one, its readiness and a handover), so they refuse it as `furlong up` does.
 inline constexpr const char* kFixedPublishersVariable = "FURLONG_FIXED_PUBLISHERS";
 
-// These throw ConfigError.
-void require_same_partitions(const ClusterConfig& running, const ClusterConfig& reloaded);
-void require_same_partitions(const ClusterConfig& running, const ClusterFile& reloaded);
-void require_same_publishers(const ClusterConfig& running, const ClusterConfig& reloaded);
-
-// For a daemon that runs with `running` and has read `reloaded`. Throws ConfigError if the stream or a remaining host's
-// roles differ.
+// Throws ConfigError if a stream's name, partitions, ports or keys' paths, or a remaining host's roles differ.
 void require_reloadable(const ClusterConfig& running, const ClusterConfig& reloaded);
+
+// The verdict on a reload: throws ConfigError unless `host`, of `running`, can apply all of `reloaded` and can use the
+// key files. It changes nothing, and depends on no role, so all processes of a host apply a file or none does.
+void require_reloadable(const ClusterFile& running, const ClusterFile& reloaded, const HostConfig& host);
 
 }  // namespace furlong

@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <filesystem>
@@ -19,6 +22,7 @@ namespace {
 
 constexpr std::size_t kMaxFileSize = 4096;
 constexpr std::string_view kPendingWord = "pending";
+constexpr const char* kAccessControlAttribute = "system.posix_acl_access";
 
 std::optional<SecretKey> parse_key(std::string_view text) {
   SecretKey key{};
@@ -30,6 +34,12 @@ std::optional<SecretKey> parse_key(std::string_view text) {
     key[index] = std::byte{value};
   }
   return key;
+}
+
+// An empty list removes the one that the file has inherited from its directory.
+bool set_access_control_list(int descriptor, const std::vector<std::byte>& list) {
+  if (!list.empty()) return fsetxattr(descriptor, kAccessControlAttribute, list.data(), list.size(), 0) == 0;
+  return fremovexattr(descriptor, kAccessControlAttribute) == 0 || errno == ENODATA || errno == ENOTSUP;
 }
 
 // Writes a file beside `path`, and calls publish_file(descriptor, its path), which returns whether it succeeded.
@@ -85,6 +95,14 @@ KeyFile read_key_file(const std::string& path) {
   return content;
 }
 
+std::vector<std::byte> read_access_control_list(const std::string& path) {
+  std::vector<std::byte> list(XATTR_SIZE_MAX);
+  const ssize_t size = getxattr(path.c_str(), kAccessControlAttribute, list.data(), list.size());
+  if (size < 0 && errno != ENODATA && errno != ENOTSUP) throw_errno("cannot read the access control list of " + path);
+  list.resize(static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
+  return list;
+}
+
 void create_key_file(const std::string& path, const std::vector<SecretKey>& keys) {
   write_key_file(path, {keys},
                  [&](int /*descriptor*/, const char* new_path) { return link(new_path, path.c_str()) == 0; });
@@ -92,10 +110,12 @@ void create_key_file(const std::string& path, const std::vector<SecretKey>& keys
 
 void replace_key_file(const std::string& path, const KeyFile& content) {
   const std::string target_path = std::filesystem::canonical(path);  // A symbolic link stays one.
+  const std::vector<std::byte> list = read_access_control_list(target_path);
   write_key_file(target_path, content, [&](int descriptor, const char* new_path) {
     struct stat status {};
     return stat(target_path.c_str(), &status) == 0 && fchown(descriptor, status.st_uid, status.st_gid) == 0 &&
-           fchmod(descriptor, status.st_mode & ACCESSPERMS) == 0 && rename(new_path, target_path.c_str()) == 0;
+           set_access_control_list(descriptor, list) && fchmod(descriptor, status.st_mode & ACCESSPERMS) == 0 &&
+           rename(new_path, target_path.c_str()) == 0;
   });
 }
 

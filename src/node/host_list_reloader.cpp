@@ -1,7 +1,6 @@
 #include "node/host_list_reloader.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <tuple>
 
 #include "config/host_list.hpp"
@@ -16,7 +15,6 @@ HostListReloader::HostListReloader(ClusterConfig config, HostConfig host, Counte
       host_(std::move(host)),
       site_config_(make_view(config_, host_, HostView::kSite)),
       counters_(counters),
-      has_fixed_publishers_(secure_getenv(kFixedPublishersVariable) != nullptr),
       listed_hosts_(std::make_shared<ListedHosts>(ListedHosts{config_.hosts, config_.subnets})),
       // Each thread's first update removes the hosts without a lease.
       version_(config_.has_leases || host_.is_gateway || is_at_remote_site_ ? 1 : 0) {
@@ -55,7 +53,11 @@ void HostListReloader::copy_hosts(ClusterConfig& config) const {
 
 void HostListReloader::reload_if_requested() {
   if (!listener_.consume_request()) return;
-  reload_config([this] { return load_config(config_.path, config_.shares_ports() ? config_.stream : "").cluster; });
+  reload_config([this] {
+    const ClusterFile file = load_cluster_file(config_.path);
+    require_reloadable(*config_.file, file, host_);
+    return find_stream(file, config_.shares_ports() ? config_.stream : "").cluster;
+  });
 }
 
 bool HostListReloader::reload_config(const std::function<ClusterConfig()>& read_config) try {
@@ -69,33 +71,20 @@ bool HostListReloader::reload_config(const std::function<ClusterConfig()>& read_
 }
 
 void HostListReloader::apply_config(const ClusterConfig& reloaded) {
-  ClusterConfig running = config_;
-  // A plain host needs only another's address, so it need not have reloaded the other's removal before it returns with
-  // roles.
-  const auto is_plain = [](const HostConfig& host) { return !host.is_recovery; };
-  for (HostConfig& host : running.hosts)
-    host.is_removed |= is_plain(host_) && is_plain(host) && host.address != host_.address;
-  require_reloadable(running, reloaded);
-  const auto own_host = std::ranges::find(reloaded.hosts, host_.address, &HostConfig::address);
-  ClusterConfig reloaded_site = make_view(reloaded, host_, HostView::kSite);
-  if (own_host != reloaded.hosts.end() &&
-      (own_host->site != host_.site || reloaded_site.is_relayed != site_config_.is_relayed))
-    throw ConfigError("the site of this host or of the publishers changed, which needs a restart");
-  if (has_fixed_publishers_) require_same_publishers(config_, reloaded);
-  if (host_.is_recovery && own_host == reloaded.hosts.end()) {
-    throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host_.name));
-  }
-  if ((config_.keys == nullptr) != (reloaded.keys == nullptr))
-    throw ConfigError("authentication was turned on or off, which needs a restart of every daemon");
+  // A publisher process has only this stream, so it cannot leave it.
+  if (host_.is_recovery && std::ranges::count(reloaded.hosts, host_.address, &HostConfig::address) == 0)
+    throw ConfigError(fmt::format(R"(the stream does not have host "{}" any more; stop its daemons)", host_.name));
   for (const std::shared_ptr<KeyStore>& keys : {config_.keys, config_.feed_keys}) {
     if (keys) keys->reload_keys();
   }
+  config_.file = reloaded.file;
   const auto get_roles = [](const HostConfig& host) {
     return std::tie(host.address, host.site, host.is_publisher, host.is_recovery, host.is_forwarding_allowed,
                     host.is_on_demand, host.is_pinned);
   };
   if (!std::ranges::equal(reloaded.hosts, config_.hosts, {}, get_roles, get_roles) ||
       reloaded.subnets != config_.subnets) {
+    ClusterConfig reloaded_site = make_view(reloaded, host_, HostView::kSite);
     config_.subnets = reloaded.subnets;
     config_.set_hosts(reloaded.hosts);
     site_config_.subnets = std::move(reloaded_site.subnets);

@@ -21,7 +21,8 @@ class HostListReloader {
 
   // On the monitor thread. Logs a refusal instead of throwing.
   void reload_if_requested();
-  // The same without a request, and with the file that read_config returns. False for a refusal.
+  // The same without a request, and with what read_config returns, which throws ConfigError for a refusal. False for
+  // one.
   bool reload_config(const std::function<ClusterConfig()>& read_config);
   // With the listed hosts of this host's site.
   [[nodiscard]] const ClusterConfig& get_config() const noexcept { return site_config_; }
@@ -51,7 +52,6 @@ class HostListReloader {
   HostConfig host_;
   ClusterConfig site_config_;
   Counters& counters_;
-  bool has_fixed_publishers_;
   bool is_at_remote_site_ = site_config_.is_relayed;
   ReloadListener listener_;
   mutable std::mutex mutex_;  // Guards the next three.

@@ -269,32 +269,35 @@ class StreamCollector {
 
 class StatisticsCollector final : public prometheus::Collectable {
  public:
-  StatisticsCollector(const Config& config, const HostConfig& host, Role role)
-      : config_path_(config.path),
-        host_name_(host.name),
-        role_(role),
-        has_all_streams_(config.cluster.shares_ports() && role != Role::kPublisher) {
+  StatisticsCollector(const Config& config, const HostConfig& host, Role role,
+                      std::shared_ptr<RunningFile> running_file)
+      : config_path_(config.path), host_name_(host.name), role_(role), running_file_(std::move(running_file)) {
     streams_.emplace_back(config.cluster, host, role);
-    if (has_all_streams_) reload_streams();
   }
 
   std::vector<MetricFamily> Collect() const override {
     const std::scoped_lock lock(mutex_);
-    if (reload_listener_.consume_request()) reload_streams();
+    if (running_file_) {
+      follow_streams(running_file_->get_file());
+    } else if (reload_listener_.consume_request()) {
+      reload_host_names();
+    }
     SampleSet samples;
     for (StreamCollector& stream : streams_) stream.add_samples(samples);
     return samples.release_families();
   }
 
  private:
-  void reload_streams() const try {
-    const ClusterFile file = load_cluster_file(config_path_);
-    if (!has_all_streams_ || !file.has_stream_tables()) {
-      if (!streams_.empty()) streams_.front().set_hosts(find_stream(file, streams_.front().get_stream()).cluster.hosts);
-      return;
-    }
+  void reload_host_names() const try {
+    streams_.front().set_hosts(load_config(config_path_, streams_.front().get_stream()).cluster.hosts);
+  } catch (const ConfigError& error) {
+    get_logger()->debug("the metrics keep their host names: {}", error.what());
+  }
+
+  void follow_streams(const std::shared_ptr<const ClusterFile>& file) const {
+    if (std::exchange(file_, file) == file) return;
     std::list<StreamCollector> streams;
-    for (const Config* config : list_host_streams(file, host_name_, role_)) {
+    for (const Config* config : list_host_streams(*file, host_name_, role_)) {
       const auto stream = std::ranges::find(streams_, config->cluster.stream, &StreamCollector::get_stream);
       if (stream != streams_.end()) {
         stream->set_hosts(config->cluster.hosts);
@@ -304,15 +307,14 @@ class StatisticsCollector final : public prometheus::Collectable {
       }
     }
     streams_.swap(streams);
-  } catch (const ConfigError& error) {
-    get_logger()->debug("the metrics keep their streams and host names: {}", error.what());
   }
 
   std::string config_path_;
   std::string host_name_;
   Role role_;
-  bool has_all_streams_;      // All that the host's daemon with role_ serves.
+  std::shared_ptr<RunningFile> running_file_;
   mutable std::mutex mutex_;  // Guards the mutable members, because the server has several threads.
+  mutable std::shared_ptr<const ClusterFile> file_;  // That streams_ are of, with running_file_.
   mutable ReloadListener reload_listener_;
   mutable std::list<StreamCollector> streams_;
 };
@@ -347,11 +349,13 @@ Endpoint get_metrics_endpoint(const Config& config, const HostConfig& host, Role
           static_cast<std::uint16_t>(metrics.base_port + port_offset)};
 }
 
-void start_metrics_exporter(const Config& config, const HostConfig& host, Role role) {
+void start_metrics_exporter(const Config& config, const HostConfig& host, Role role,
+                            std::shared_ptr<RunningFile> running_file) {
   const Endpoint endpoint = get_metrics_endpoint(config, host, role);
   static auto& exporters = *new std::list<Exporter>;  // Never destroyed.
   try {
-    exporters.emplace_back(format_endpoint(endpoint), std::make_shared<StatisticsCollector>(config, host, role));
+    exporters.emplace_back(format_endpoint(endpoint),
+                           std::make_shared<StatisticsCollector>(config, host, role, std::move(running_file)));
   } catch (const std::runtime_error&) {
     throw std::runtime_error(
         fmt::format("cannot serve metrics on endpoint={}: the port is in use or the address is not local; change "

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
+
 #include "config/config.hpp"
 #include "metrics/counters.hpp"
+#include "node/running_file.hpp"
 
 namespace furlong {
 
@@ -15,10 +18,11 @@ namespace furlong {
 
 // Serves one daemon's counters to Prometheus, and with a writer's also those of the host's readers. Each scrape reads
 // the host's statistics files, so the exporter may be in another process than the daemon. A receiver or a recovery
-// server of a file with [[streams]] gets those of all of its streams, of which `config` is any.
+// server of a file with [[streams]] gets those of all of its streams in running_file, of which `config` is any.
 //
 // The server's threads run until the process exits, because stopping them takes up to two seconds, which would delay
 // every restart. Throws std::runtime_error if metrics are disabled or the port is not available.
-void start_metrics_exporter(const Config& config, const HostConfig& host, Role role);
+void start_metrics_exporter(const Config& config, const HostConfig& host, Role role,
+                            std::shared_ptr<RunningFile> running_file = {});
 
 }  // namespace furlong

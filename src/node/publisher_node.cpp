@@ -32,7 +32,12 @@ PublisherNode::PublisherNode(const ClusterConfig& config, const HostConfig& host
                      racing_inputs_.get()),
       monitor_(host_.get_statistics_file(), host_.get_reloader(),
                {&host_.get_writer_socket(), &sender_thread_.get_socket()}, &host_.get_segment_file(),
-               [this, options] { run_periodic_task(options.notifies_supervisor); }) {
+               [this] { run_periodic_task(); }) {
+  if (options.notifies_supervisor) {
+    keepalive_.emplace(notifier_, [this](std::int64_t timeout_ns, std::int64_t now_ns) {
+      return is_constructed_ && progress_.check_liveness(timeout_ns, now_ns);
+    });
+  }
   pin_thread(host.writer_cpu, "writer_cpu");
   core_.start_listening(get_time_ns());
   while (core_.is_listening(get_time_ns())) {
@@ -110,15 +115,11 @@ void PublisherNode::serve_requests() noexcept {
 }
 
 // On the monitor's thread.
-void PublisherNode::run_periodic_task(bool notifies_supervisor) noexcept {
+void PublisherNode::run_periodic_task() noexcept {
   host_.follow_interfaces();
   sender_thread_.follow_interfaces();
   requests_ |= control_pipe_.receive_requests();
   if (monitor_.get_scrubber().is_repair_due()) requests_ |= kRepairRequest;
-  if (!notifies_supervisor || !is_constructed_ ||
-      !progress_.check_liveness(notifier_.get_watchdog_timeout_ns(), get_time_ns()))
-    return;
-  notifier_.send_state(std::exchange(is_ready_reported_, true) ? "WATCHDOG=1" : "READY=1");
 }
 
 }  // namespace furlong

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "node/control_pipe.hpp"
+#include "node/keepalive_thread.hpp"
 #include "node/loop_progress.hpp"
 #include "node/node_monitor.hpp"
 #include "node/sender_thread.hpp"
@@ -106,7 +107,7 @@ class PublisherNode {
     sample_publication(host_.get_context(), core_.get_admission().get_times().origin_ns, batch.arrival_time_ns, now_ns);
   }
   void serve_requests() noexcept;
-  void run_periodic_task(bool notifies_supervisor) noexcept;
+  void run_periodic_task() noexcept;
 
   // Reading the clock costs more than publishing an update. An arrival time is never in the future, so one that is
   // shortly after the last reading is a better estimate than that reading, and a wrong one errs by at most the limit.
@@ -143,10 +144,10 @@ class PublisherNode {
   std::uint32_t estimate_count_ = 0;
   std::atomic<std::uint8_t> requests_ = 0;
   std::atomic<bool> is_constructed_ = false;
-  bool is_ready_reported_ = false;
   ServiceNotifier notifier_;
   SenderThread sender_thread_;
   NodeMonitor monitor_;
+  std::optional<KeepaliveThread> keepalive_;
 };
 
 }  // namespace furlong

@@ -11,6 +11,7 @@
 #include "config/host_list.hpp"
 #include "core/stream_name.hpp"
 #include "node/relay_thread.hpp"
+#include "node/removal_marks.hpp"
 #include "os/blocked_signals.hpp"
 #include "os/logger.hpp"
 #include "os/page_population.hpp"
@@ -31,8 +32,12 @@ auto get_socket_settings(const ClusterConfig& config, const HostConfig& host) {
 
 }  // namespace
 
-StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Role role)
-    : shared_config_(file.shared.cluster), host_(find_host(shared_config_, host_name)), role_(role) {
+StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Role role,
+                       std::shared_ptr<RunningFile> running_file)
+    : shared_config_(file.shared.cluster),
+      running_file_(std::move(running_file)),
+      host_(find_host(shared_config_, host_name)),
+      role_(role) {
   is_page_population_disabled = true;
   shared_config_.transport = get_site_transport(shared_config_, host_.site);
   const HostThreads& threads = file.threads.at(&find_host(shared_config_, host_name) - shared_config_.hosts.data());
@@ -49,6 +54,9 @@ StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Ro
                    .cpu_key = "sender_cpu",
                    .idle_strategy = is_relay_spinning(host_) ? std::optional(IdleStrategy::kSpin) : std::nullopt});
   }
+  for (const std::string& name : list_removed_streams(host_.directory))
+    removed_streams_.insert({name, std::string(get_whole_stream_name(name))});
+  keep_taken_streams(file);
   for (const Config* config : list_host_streams(file, host_name, role)) {
     check_keys(config->cluster, false);
     add_stream(*config);
@@ -170,52 +178,57 @@ void StreamPool::maintain_streams() {
 void StreamPool::reload_streams() {
   const auto reload_hosts = [](Stream& stream, const std::function<ClusterConfig()>& read_config) {
     const ScopedLogger scoped_logger(stream.placement.logger);
-    return !stream.node || stream.node->reload_config(read_config);
+    if (stream.node) stream.node->reload_config(read_config);
   };
   ClusterFile file;
   try {
     file = load_cluster_file(shared_config_.path);
-    if (!file.has_stream_tables()) throw ConfigError("the file has no [[streams]] any more, which needs a restart");
-    static_cast<void>(find_host(file.shared.cluster, host_.name));
-    for (const Stream& stream : streams_) require_same_partitions(stream.config.cluster, file);
+    require_reloadable(*running_file_->get_file(), file, host_);
   } catch (const ConfigError& error) {
     if (std::ranges::none_of(streams_, [](const Stream& stream) { return stream.node != nullptr; }))
       get_logger()->error("the reload was refused: {}", error.what());
     for (Stream& stream : streams_) reload_hosts(stream, [&]() -> ClusterConfig { throw error; });
     return;
   }
+  running_file_->set_file(file.shared.cluster.file);
   std::vector<const Config*> configs = list_host_streams(file, host_.name, role_);
-  const std::vector<const Config*> taken_configs = list_host_streams(file, host_.name, Role::kReader);
   const auto get_name = [](const Config* config) { return config->cluster.stream; };
   std::erase_if(streams_, [&](Stream& stream) {
     const std::string name = stream.config.cluster.stream;
-    // If the host keeps the stream in another role, the stream's reloader refuses that.
-    if (const auto config = std::ranges::find(taken_configs, name, get_name); config != taken_configs.end()) {
-      const bool has_role = std::erase(configs, *config) != 0;
-      if (reload_hosts(stream, [&] { return (*config)->cluster; }) && has_role) {
-        // A running stream keeps its other settings, also when it restarts. One that cannot start may need new ones.
-        if (!stream.node) stream.config = **config;
-        stream.config.cluster.subnets = (*config)->cluster.subnets;
-        stream.config.cluster.set_hosts((*config)->cluster.hosts);
-      }
-      if (has_role || stream.node) return false;
+    if (const auto config = std::ranges::find(configs, name, get_name); config != configs.end()) {
+      reload_hosts(stream, [&] { return (*config)->cluster; });
+      // A running stream keeps its other settings, also when it restarts. One that cannot start may need new ones.
+      if (!stream.node) stream.config = **config;
+      stream.config.cluster.subnets = (*config)->cluster.subnets;
+      stream.config.cluster.set_hosts((*config)->cluster.hosts);
+      configs.erase(config);
+      return false;
     }
     stream.node.reset();
     removed_streams_.insert({name, std::string(get_whole_stream_name(name))});
+    mark_removed_stream(host_.directory, name);
     stream.placement.logger->info("stopped the stream, which this host does not take any more");
     return true;
   });
-  for (const Config* config : taken_configs)
-    removed_streams_.erase(std::string(get_whole_stream_name(config->cluster.stream)));
+  keep_taken_streams(file);
   for (const Config* config : configs) add_stream(*config);
+}
+
+void StreamPool::keep_taken_streams(const ClusterFile& file) {
+  for (const Config* config : list_host_streams(file, host_.name, Role::kReader)) {
+    removed_streams_.erase(std::string(get_whole_stream_name(config->cluster.stream)));
+    if (unmark_removed_stream(host_.directory, config->cluster.stream)) removed_streams_.erase(config->cluster.stream);
+  }
 }
 
 void StreamPool::remove_stream_files() {
   std::erase_if(removed_streams_, [this](const std::string& stream) {
     try {
       remove_unused_stream_files(host_.directory, stream);
-      return remove_unused_partition_file(host_.directory, stream) &&
-             !std::filesystem::exists(get_stream_path(host_.directory, stream, ".segment"));
+      const bool is_deleted = remove_unused_partition_file(host_.directory, stream) &&
+                              !std::filesystem::exists(get_stream_path(host_.directory, stream, ".segment"));
+      if (is_deleted) unmark_removed_stream(host_.directory, stream);
+      return is_deleted;
     } catch (const std::runtime_error& error) {
       get_logger()->warn("cannot remove the files of stream={}: {}", stream, error.what());
       return true;

@@ -11,6 +11,7 @@
 #include "node/node.hpp"
 #include "node/partition_demand.hpp"
 #include "node/reload_request.hpp"
+#include "node/running_file.hpp"
 
 namespace furlong {
 
@@ -22,7 +23,9 @@ namespace furlong {
 class StreamPool {
  public:
   // Throws std::runtime_error if no stream can start. Otherwise maintain_streams retries those that cannot.
-  StreamPool(const ClusterFile& file, const std::string& host_name, Role role);
+  // running_file has `file`, and gets that of each reload that is applied.
+  StreamPool(const ClusterFile& file, const std::string& host_name, Role role,
+             std::shared_ptr<RunningFile> running_file);
 
   // Call it ten times a second. It runs each stream's monitor, restarts a stream that has failed, follows the readers'
   // demand, and applies a reload.
@@ -55,11 +58,13 @@ class StreamPool {
   void start_and_stop_streams();
   static void report_start_error(Stream& stream, const std::runtime_error& error);
   void reload_streams();
+  void keep_taken_streams(const ClusterFile& file);
   void remove_stream_files();
   [[nodiscard]] std::uint64_t count_unrouted_datagrams() const noexcept;
   void log_unrouted_datagrams();
 
   ClusterConfig shared_config_;
+  std::shared_ptr<RunningFile> running_file_;
   HostConfig host_;
   Role role_;
   ReloadListener reload_listener_;

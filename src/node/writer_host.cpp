@@ -1,5 +1,6 @@
 #include "node/writer_host.hpp"
 
+#include "config/key_access.hpp"
 #include "node/partition_demand.hpp"
 #include "os/page_population.hpp"
 #include "protocol/sites/host_view.hpp"
@@ -25,6 +26,7 @@ WriterHost::WriterHost(const ClusterConfig& config, const HostConfig& host, Role
       context_(make_host_context(config_, host, transport_.get_transport(), statistics_file_.get_counters())),
       reloader_(config, context_.get_host(), context_.counters),
       member_client_(context_, [this](std::vector<Member> members) { reloader_.set_members(std::move(members)); }) {
+  require_private_keys(config);
   if (config.is_partition()) static_cast<void>(open_partition_file(config, host));
   // A setting above the default is expected to be used. While an install waits for its page faults, the receiver holds
   // every live update, in memory that is new too (journal/new-host.md).

@@ -14,6 +14,8 @@
 #include <climits>
 #include <cstdlib>
 #include <memory>
+#include <mutex>
+#include <type_traits>
 #include <utility>
 
 #include "os/blocked_signals.hpp"
@@ -65,11 +67,37 @@ class ScopedLogger {
   const std::shared_ptr<spdlog::logger>* previous_;
 };
 
+// A Publisher or a FeedSender can still log after exit has destroyed spdlog's registry. The one instance of this class
+// is constructed after that registry, and therefore destroyed before it.
+class DefaultLoggerAccess {
+ public:
+  DefaultLoggerAccess() noexcept { static_cast<void>(spdlog::default_logger()); }
+  DefaultLoggerAccess(const DefaultLoggerAccess&) = delete;
+  DefaultLoggerAccess& operator=(const DefaultLoggerAccess&) = delete;
+  ~DefaultLoggerAccess() {
+    const std::scoped_lock lock(mutex);
+    is_exiting = true;
+  }
+
+  // Null during exit.
+  [[nodiscard]] static std::shared_ptr<spdlog::logger> find_logger() {
+    const std::scoped_lock lock(mutex);
+    return is_exiting ? nullptr : spdlog::default_logger();
+  }
+
+ private:
+  static_assert(std::is_trivially_destructible_v<std::mutex>);
+  static constinit inline std::mutex mutex;
+  static constinit inline bool is_exiting = false;
+};
+
+inline const DefaultLoggerAccess kDefaultLoggerAccess;
+
 // The logger of library code: spdlog's default logger if the program installed one, or else one on standard error.
 // spdlog's initial logger has no name and writes to standard output, which belongs to the program.
 [[nodiscard]] inline std::shared_ptr<spdlog::logger> get_logger() {
   if (const auto* const scoped_logger = ScopedLogger::find_logger()) return *scoped_logger;
-  std::shared_ptr<spdlog::logger> logger = spdlog::default_logger();
+  std::shared_ptr<spdlog::logger> logger = DefaultLoggerAccess::find_logger();
   if (logger && (!logger->name().empty() || logger->sinks().size() != 1 ||
                  !std::dynamic_pointer_cast<spdlog::sinks::stdout_color_sink_mt>(logger->sinks().front()))) {
     return logger;

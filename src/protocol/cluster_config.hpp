@@ -18,6 +18,7 @@
 namespace furlong {
 
 class KeyStore;
+struct ClusterFile;
 
 // Offsets from ClusterConfig::base_port. Every socket sends from the port on which it receives.
 enum class Port : std::uint8_t {
@@ -164,6 +165,10 @@ struct ClusterConfig {
   // Null without authentication. Every copy of the configuration shares them, so a reload reaches every thread.
   std::shared_ptr<KeyStore> keys;
   std::shared_ptr<KeyStore> feed_keys;  // Of the live feed.
+  std::string key_path;                 // Of `keys`.
+  std::string feed_key_path;
+  // All of the file at `path`, as it was read, against which a reload is judged. Null if this was not read from one.
+  std::shared_ptr<const ClusterFile> file;
 
   [[nodiscard]] bool is_partition() const noexcept { return partition_rule.get_count() > 1; }
   // The name from which datagrams have their stream id. Processes with different rules thus ignore each other.

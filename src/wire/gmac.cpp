@@ -14,6 +14,9 @@ const unsigned char* get_data(std::span<const std::byte> bytes) noexcept {
   return reinterpret_cast<const unsigned char*>(bytes.data());
 }
 
+// Before the first use of OpenSSL, which would otherwise free its state in exit, while the library's threads still run.
+[[gnu::constructor]] void disable_openssl_cleanup() noexcept { OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr); }
+
 void encrypt_block(const unsigned char* input, unsigned char* output, const void* cipher) noexcept {
   int size = 0;
   if (EVP_EncryptUpdate(static_cast<EVP_CIPHER_CTX*>(const_cast<void*>(cipher)), output, &size, input, 16) != 1)

@@ -87,7 +87,7 @@ TEST(PartitionsConfig, AnotherRuleHasAnotherWireNameAndNeedsARestart) {
   for (const char* keys : {"partitions = 3", "partition_boundaries = [\"M\"]", ""}) {
     const ClusterFile file = parse_file(keys);
     EXPECT_NE(file.streams[0].cluster.get_wire_name(), running.get_wire_name());
-    EXPECT_THROW(require_same_partitions(running, file), ConfigError);
+    EXPECT_THROW(require_reloadable(*running.file, file, running.hosts.front()), ConfigError);
   }
 }
 

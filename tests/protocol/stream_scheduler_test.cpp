@@ -138,6 +138,30 @@ TEST_F(StreamSchedulerTest, OverloadedStreamLosesOnlyItsOwnDatagramsAndDelaysOth
   EXPECT_LE(round_count, 3) << "the backlog is bounded by socket_buffer_bytes";
 }
 
+TEST_F(StreamSchedulerTest, StreamWithCheapPassesKeepsUpBesideOneWithLongPasses) {
+  const auto set_pass_duration = [&](TestStream& stream, std::int64_t duration_ns) {
+    stream.task.run_pass = [this, &stream, duration_ns] {
+      sockets_.now_ns += duration_ns;
+      return stream.run_pass();
+    };
+  };
+  set_pass_duration(first_, 10 * kMillisecondNs);
+  set_pass_duration(second_, 10 * kMicrosecondNs);
+  const std::vector<std::byte> long_batch = make_batch(std::vector<std::string>(60, "first"));
+  const std::vector<std::byte> heartbeat = make_batch({"second"});
+  constexpr std::size_t kHeartbeatCount = 100;  // Of one round, which is more than one pass reads.
+  for (std::size_t round = 1; round <= 20; ++round) {
+    for (int count = 0; count < 10; ++count)
+      first_.transport.deliver_batch(Channel::kControl, {{long_batch, kDatagramSize}, {1, 2}});
+    for (std::size_t count = 0; count < kHeartbeatCount; ++count)
+      second_.transport.deliver_batch(Channel::kControl, {{heartbeat, kDatagramSize}, {1, 2}});
+    scheduler_.run_round();
+    EXPECT_EQ(first_.pass_count, round);
+    // The first round has no earlier pass to compare with.
+    ASSERT_EQ(second_.counters.size() == round * kHeartbeatCount, round > 1) << "round=" << round;
+  }
+}
+
 TEST_F(StreamSchedulerTest, IsNotDrainedWhileSharedSocketHasBacklog) {
   sockets_.queue.assign(20, make_batch({"first"}));
   multiplexer_.route_datagrams();

@@ -1,10 +1,15 @@
 #include "protocol/streams/stream_scheduler.hpp"
 
+#include <algorithm>
+#include <utility>
+
 namespace furlong {
 namespace {
 
 // A stream's timers must not take a channel for empty that filled during the turns of others.
 constexpr std::int64_t kMaxViewAgeNs = 20 * kMicrosecondNs;
+// One long pass, such as a snapshot's install, must not make the next round as long.
+constexpr std::int64_t kMaxTurnNs = 2 * kMillisecondNs;
 
 }  // namespace
 
@@ -18,15 +23,23 @@ bool StreamScheduler::run_round() {
   std::int64_t now_ns = view_ns;
   poll_sockets();
   bool has_work = false;
+  const auto refresh_view = [&] {
+    if (now_ns - view_ns <= kMaxViewAgeNs) return;
+    view_ns = now_ns;
+    poll_sockets();
+  };
+  const std::int64_t turn_ns = std::min(std::exchange(longest_pass_ns_, 0), kMaxTurnNs);
   for (StreamTask* const task : tasks_) {
-    if (now_ns - view_ns > kMaxViewAgeNs) {
-      view_ns = now_ns;
-      poll_sockets();
-    }
+    refresh_view();
     if (task->transport.get_next_turn_ns() > now_ns) continue;
-    task->transport.begin_turn();
-    has_work = task->run_pass() || has_work;
-    now_ns = clock_.read_time_ns();
+    for (const std::int64_t end_ns = now_ns + turn_ns;; refresh_view()) {
+      task->transport.begin_turn();
+      const bool has_pass_work = task->run_pass();
+      has_work = has_work || has_pass_work;
+      const std::int64_t start_ns = std::exchange(now_ns, clock_.read_time_ns());
+      longest_pass_ns_ = std::max(longest_pass_ns_, now_ns - start_ns);
+      if (!has_pass_work || !task->transport.has_datagrams() || 2 * now_ns - start_ns >= end_ns) break;
+    }
   }
   return has_work;
 }

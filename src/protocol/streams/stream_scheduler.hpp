@@ -32,8 +32,9 @@ struct StreamTask {
 
 // Runs the loops of several streams on one thread.
 //
-// Invariant: each round gives one pass to every stream that has a datagram or a due timer, and none to any other. So
-// a stream waits for at most one pass of each other stream, however much input those have.
+// Invariant: each round gives a turn to every stream that has a datagram or a due timer, and none to any other. A turn
+// is one pass, which is repeated for a backlog while that takes less than the previous round's longest pass. So streams
+// share the thread by time, however much input each has and however much one pass does.
 class StreamScheduler {
  public:
   // The arguments outlive this object.
@@ -64,6 +65,7 @@ class StreamScheduler {
   SocketPoller& poller_;
   const TimeSource& clock_;
   std::vector<StreamTask*> tasks_;
+  std::int64_t longest_pass_ns_ = 0;  // Of the last round.
   std::atomic<bool> is_waiting_{false};
 };
 

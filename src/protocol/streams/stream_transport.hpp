@@ -43,12 +43,11 @@ class StreamTransport final : public Transport {
     return readable_flags_[static_cast<std::size_t>(channel)];
   }
   void clear_readable_flags() noexcept { readable_flags_ = {}; }
-  // When the stream needs its next turn. kNoTimeNs: at once.
-  [[nodiscard]] std::int64_t get_next_turn_ns() const noexcept {
-    const bool has_datagrams =
-        std::bit_cast<std::uint32_t>(readable_flags_) != 0 || !control_inbox_.is_empty() || !live_inbox_.is_empty();
-    return has_datagrams ? kNoTimeNs : wait_end_ns_;
+  [[nodiscard]] bool has_datagrams() const noexcept {
+    return std::bit_cast<std::uint32_t>(readable_flags_) != 0 || !control_inbox_.is_empty() || !live_inbox_.is_empty();
   }
+  // When the stream needs its next turn. kNoTimeNs: at once.
+  [[nodiscard]] std::int64_t get_next_turn_ns() const noexcept { return has_datagrams() ? kNoTimeNs : wait_end_ns_; }
   void begin_turn() noexcept { wait_end_ns_ = kNoTimeNs; }
 
  private:

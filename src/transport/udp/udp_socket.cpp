@@ -79,7 +79,8 @@ std::size_t UdpSocket::send(const Endpoint& destination, const DatagramBatch& ba
   std::size_t consumed_size = 0;
   while (consumed_size < batch.bytes.size()) {
     const std::size_t size = std::min(batch.bytes.size() - consumed_size, get_max_send_size(datagram_size));
-    const auto [sent_size, error] = send_unless_blocked(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
+    const auto [sent_size, error] =
+        send_unless_blocked(destination, {batch.bytes.subspan(consumed_size, size), datagram_size});
     if (options_.path != nullptr) {
       options_.path->expected_count.add();
       options_.path->record_delivery(error == 0 || error == EAGAIN ? 1 : 0, error == 0);

@@ -1,0 +1,105 @@
+"""All processes of a host apply a reload or none does, and one stream's failure leaves the others running."""
+
+import re
+import signal
+import socket
+
+import pytest
+
+from support.loopback_cluster import fetch_text, is_process_running, wait_for_output, wait_until
+from support.venue_cluster import VenueCluster
+
+
+@pytest.fixture
+def venues(furlong_binary, source_directory):
+    with VenueCluster.open_temporary(furlong_binary, source_directory / "examples" / "venues.toml") as cluster:
+        yield cluster
+
+
+def start_daemon(cluster, role, host, *options):
+    daemon = cluster.start_command(role, *options, cluster.config_path, "--host", host)
+    wait_for_output(daemon, "running:")
+    return daemon
+
+
+def remove_stream(cluster, name):
+    cluster.edit_config(re.search(rf'\[\[streams]]\nname = "{name}"\n.*?\n\n', cluster.config_path.read_text(), re.S)[0], "")
+
+
+@pytest.mark.parametrize("is_stream_removed", [False, True])
+def test_change_of_a_streams_publisher_is_refused_by_every_process(venues, is_stream_removed):
+    supervisor = start_daemon(venues, "publisher", "alpha", "--supervise")
+    daemons = [supervisor, start_daemon(venues, "recovery", "alpha"), start_daemon(venues, "receiver", "gamma")]
+    for stream in ("nyse", "iex"):
+        wait_for_output(supervisor, f"running: stream={stream}")
+    publishers = venues.find_daemons("alpha", "publisher")
+    venues.edit_config('publishers = ["alpha"]', 'publishers = ["gamma"]')
+    if is_stream_removed:
+        venues.edit_config('streams = ["nyse", "arca"]', 'streams = ["nyse"]')
+        remove_stream(venues, "arca")
+    for daemon in daemons:
+        daemon.send_signal(signal.SIGHUP)
+
+    for host, role in (("alpha", "publisher"), ("alpha", "recovery"), ("gamma", "receiver")):
+        for stream in ("nyse", "iex"):
+            venues.wait_for_counter(host, role, stream, "has_reload_failed", 1)
+    venues.wait_for_counter("gamma", "receiver", "arca", "has_reload_failed", 1)
+    assert all(is_process_running(publisher["process_id"]) for publisher in publishers.values())
+    metrics = fetch_text(re.search(r"serving metrics: (\S+)", daemons[2].log_path.read_text())[1])
+    assert set(re.findall(r'furlong_has_reload_failed{.*stream="(\w+)".*} 1', metrics)) == {"nyse", "arca", "iex"}
+
+
+def test_bad_key_file_of_the_feed_keeps_the_clusters_key(cluster):
+    feed_key_path = cluster.directory / "feed.key"
+    cluster.run_command("key", "create", feed_key_path)
+    cluster.edit_config("\n[feed]\n", f'\n[feed]\nkey_file = "{feed_key_path}"\n')
+    cluster.remove_standby()
+    publisher = start_daemon(cluster, "publisher", "alpha")
+    start_daemon(cluster, "recovery", "alpha")
+    start_daemon(cluster, "receiver", "gamma")
+    cluster.start_command("feed", "--sleep", cluster.config_path)
+    cluster.wait_for_fresh_price("gamma")
+    cluster.key_path.unlink()
+    cluster.run_command("key", "create", cluster.key_path)
+    feed_key_path.chmod(0o644)
+    publisher.send_signal(signal.SIGHUP)
+    wait_for_output(publisher, "the reload was refused")
+
+    def get_counter(name):
+        return cluster.get_counter("gamma", "receiver", name)
+
+    end_sequence = get_counter("sequence") + 5000
+    wait_until(lambda: get_counter("sequence") > end_sequence or get_counter("datagrams_unauthenticated"), "updates")
+    assert get_counter("datagrams_unauthenticated") == 0
+
+
+def test_supervisor_runs_the_other_streams_until_one_can_start(venues):
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other_program:
+        other_program.bind(("127.0.0.1", venues.get_line_port(3)))
+        supervisor = venues.start_command("publisher", "--supervise", venues.config_path, "--host", "alpha")
+        wait_for_output(supervisor, "publisher iex exited with status 1; restarting it")
+        wait_for_output(supervisor, "running: stream=nyse")
+    wait_for_output(supervisor, "running: stream=iex")
+
+
+def test_supervisor_exits_if_no_stream_can_start(venues):
+    venues.directory.joinpath("cluster.key").write_text("damaged\n")
+    venues.run_command("publisher", "--supervise", venues.config_path, "--host", "alpha", expected_status=78)
+
+
+def test_restarted_receiver_deletes_a_removed_streams_segment_after_its_last_reader(venues):
+    receiver = start_daemon(venues, "receiver", "gamma")
+    reader = venues.start_tail("gamma", "--stream", "iex")
+    wait_until(lambda: "iex" in venues.find_daemons("gamma", "reader"), "the reader has attached")
+    remove_stream(venues, "iex")
+    receiver.send_signal(signal.SIGHUP)
+    wait_for_output(receiver, "stopped the stream")
+    receiver.terminate()
+    receiver.wait()
+    start_daemon(venues, "receiver", "gamma")
+    assert venues.directory.joinpath("gamma", "furlong-iex.segment").exists()
+    reader.terminate()
+    wait_until(
+        lambda: {path.suffix for path in venues.directory.glob("gamma/furlong-iex.*")}.isdisjoint({".segment", ".removed"}),
+        "the segment is deleted",
+    )
