@@ -70,3 +70,14 @@ The wrong slots are too rare for real threads to prove the fix: 3 runs of about 
 `test_readers_are_live_a_second_after_both_publishers_return` each missed a recovery deadline once.
 
 A failed process test now reports the processes that have exited and every nonzero counter, and `.ci/run` ends with the failed tests' output. The CI's report of the joining host had only the reader's timeout.
+
+## Failures after 0.4.0
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `test_slow_group_does_not_hold_up_the_other` | 5 of 208, and one CI run | **The product's:** [a blocked sender's retries](bugs/blocked-sender-spins.md), on hosts without a multicast route | The fix, and the route that the documents require. The assertions are the same |
+| `test_checker_finds_planted_bug[slow_slot_copy,no_second_version_check]` | 4 of 45 | The test's. The planted bug shows only if the writer overwrites a slot during its copy, which happened 2.3 times a run on average | Every 100th copy outlasts a lap, also for the correct reader |
+| `test_second_socket_on_the_feed_group_is_a_warning` | 1 whole run | **The product's:** [`doctor` counted rows](bugs/doctor-socket-count.md) that the kernel can repeat | The fix |
+
+A test in a sandbox failed only with "the sandbox ended with exit_status=1". The error now starts with the failing statement, and a skip or an expected failure keeps its outcome.
+A summary lists the failures after the skipped tests.

@@ -10,4 +10,7 @@
 
 **Cost.** Until a daemon restarts, the upgraded tools do not show it. Its own metrics port does.
 
-**Test.** `test_statistics_of_release_0_3_are_not_reported`, seen to fail without the fix. The script exits with 0 in 5 of 5 runs, and with `--control`.
+**Test.** `test_statistics_of_an_earlier_release_are_not_reported`, seen to fail without the fix. The script exits with 0 in 5 of 5 runs, and with `--control`.
+
+The page later grew by the stages' counters, again without a new version. An independent model-run test found that readers of 0.4.0 then kept running, but vanished from the metrics. The page now has version 5,
+and the new segment format refuses those readers with a message.

@@ -22,7 +22,7 @@
 namespace furlong {
 
 struct StatisticsPage {
-  static constexpr std::uint64_t kMagic = 0x3454'5347'4C52'5546;  // "FURLGST4"; the digit is the format version.
+  static constexpr std::uint64_t kMagic = 0x3554'5347'4C52'5546;  // "FURLGST5"; the digit is the format version.
 
   std::uint64_t magic = kMagic;
   std::int64_t start_time_ns = 0;

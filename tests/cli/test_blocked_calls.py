@@ -28,7 +28,8 @@ int getifaddrs(struct ifaddrs** list) {
 @pytest.mark.parametrize("is_linked", [False, True])
 def test_watchdog_does_not_kill_a_publisher_whose_monitor_waits(cluster, build_directory, tmp_path, is_linked):
     library_path, lock_path = tmp_path / "wait_for_lock.so", tmp_path / "lock"
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"], input=LIBRARY_SOURCE, text=True, check=True)
+    compile_command = ["cc", "-shared", "-fPIC", "-o", library_path, "-xc", "-"]
+    subprocess.run(compile_command, input=LIBRARY_SOURCE, text=True, check=True)
     cluster.remove_standby()
     arguments = ["publisher", "--supervise", cluster.config_path, "--host", "alpha"]
     if is_linked:

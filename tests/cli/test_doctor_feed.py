@@ -17,12 +17,13 @@ def test_dead_feed_is_named_and_no_remedy_is_a_larger_max_age(cluster):
     feed = cluster.start_command("feed", "--sleep", cluster.config_path)
     cluster.wait_for_fresh_price("gamma")
     feed.kill()
+
+    def wait_for_diagnosis(host):
+        pattern = "(?s).*WARNING +clock offset [^\n]*reason=feed_silent.*"
+        return wait_until(lambda: re.match(pattern, run_doctor(cluster, host)[1]), "doctor names the feed")[0]
+
     for host in ("alpha", "gamma"):
-        output = wait_until(
-            lambda: re.search("(?s).*WARNING +clock offset [^\n]*reason=feed_silent.*", run_doctor(cluster, host)[1]),  # noqa: B023
-            f"doctor names the feed on {host}",
-        )
-        assert "remedy: raise max_age" not in output[0]
+        assert "remedy: raise max_age" not in wait_for_diagnosis(host)
 
 
 def test_feed_with_another_key_is_an_error(cluster):

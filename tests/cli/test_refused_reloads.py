@@ -23,7 +23,8 @@ def start_daemon(cluster, role, host, *options):
 
 
 def remove_stream(cluster, name):
-    cluster.edit_config(re.search(rf'\[\[streams]]\nname = "{name}"\n.*?\n\n', cluster.config_path.read_text(), re.S)[0], "")
+    table = re.search(rf'\[\[streams]]\nname = "{name}"\n.*?\n\n', cluster.config_path.read_text(), re.DOTALL)[0]
+    cluster.edit_config(table, "")
 
 
 @pytest.mark.parametrize("is_stream_removed", [False, True])
@@ -99,7 +100,5 @@ def test_restarted_receiver_deletes_a_removed_streams_segment_after_its_last_rea
     start_daemon(venues, "receiver", "gamma")
     assert venues.directory.joinpath("gamma", "furlong-iex.segment").exists()
     reader.terminate()
-    wait_until(
-        lambda: {path.suffix for path in venues.directory.glob("gamma/furlong-iex.*")}.isdisjoint({".segment", ".removed"}),
-        "the segment is deleted",
-    )
+    paths = [venues.directory / "gamma" / f"furlong-iex.{suffix}" for suffix in ("segment", "removed")]
+    wait_until(lambda: not any(path.exists() for path in paths), "the segment and its mark are deleted")

@@ -1,0 +1,16 @@
+# A refused reload stopped a publisher, changed a key, or dropped metrics
+
+**Found by** independent model-run tests: `open-operators/refused_reload_stops_the_active_publisher.py`, `open-operators/metrics_drop_a_stream_whose_reload_was_refused.py`,
+`open-connectors/refused_reload_changes_cluster_key.py`.
+
+**Symptom.** After a file that the receivers refused, the supervisors stopped a stream's only publisher, and the exporter lost the stream. A bad key file of the feed was refused after the cluster's key had changed.
+A receiver also removed streams by a file that it refused.
+
+**Cause.** `furlong up`, the units' supervisors, `StreamPool`, `HostListReloader` and the exporter each had their own rules, and some applied a part before they judged the rest.
+
+**Fix.** `require_reloadable(running, reloaded, host)` is the one verdict. It covers every stream and key file, changes nothing, and does not depend on the role. Each process calls it before it applies anything.
+The exporter follows the file that its daemon has applied. A change of a `key_file` path, or between a `[feed]` and a linked handler, is now refused instead of ignored.
+
+**Cost.** One stream's bad change delays the good changes of the others. A process that restarts reads the file as it is, even if a reload has refused it.
+
+**Test.** `test_change_of_a_streams_publisher_is_refused_by_every_process`, `test_bad_key_file_of_the_feed_keeps_the_clusters_key`. Both fail without the fix.
