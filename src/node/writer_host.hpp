@@ -1,6 +1,10 @@
 #pragma once
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <exception>
+#include <string>
 #include <thread>
 
 #include "metrics/statistics_file.hpp"
@@ -23,7 +27,11 @@ class WriterHost {
   WriterHost(const WriterHost&) = delete;
   WriterHost& operator=(const WriterHost&) = delete;
   ~WriterHost() {
-    if (std::uncaught_exceptions() == 0) writer_.stop();  // An error is no clean stop.
+    if (std::uncaught_exceptions() != 0) return;  // An error is no clean stop.
+    const StreamState& state = writer_.get_state();
+    const bool has_played = (state.flags & kOriginFlag) != 0 && is_replay_session(state.feed_session_id);
+    writer_.stop();
+    if (has_played) FileDescriptor(open(get_stop_file_path().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   }
 
   [[nodiscard]] const HostContext& get_context() const noexcept { return context_; }
@@ -37,8 +45,10 @@ class WriterHost {
   }
   [[nodiscard]] StatisticsFile& get_statistics_file() noexcept { return statistics_file_; }
   [[nodiscard]] HostListReloader& get_reloader() noexcept { return reloader_; }
-  // False if the segment is new, or its last writer did not stop cleanly.
-  [[nodiscard]] bool has_last_writer_stopped() const noexcept { return (last_state_.flags & kStoppedFlag) != 0; }
+  // False unless this host's last writer stopped cleanly.
+  [[nodiscard]] bool has_last_writer_stopped() const noexcept {
+    return (last_state_.flags & kStoppedFlag) != 0 || had_stop_file_;
+  }
   [[nodiscard]] bool has_new_hosts() const noexcept { return reloader_.get_version() != config_.host_list_version; }
   // Returns whether they changed.
   bool update_hosts() {
@@ -51,6 +61,12 @@ class WriterHost {
   void follow_interfaces() noexcept { maintain_host_transport(reloader_.get_config(), transport_.get_sockets()); }
 
  private:
+  // An empty file that records a replay's clean stop until the next writer starts. Unlike the segment, it outlasts
+  // `furlong up`, the stream's removal and a change of the segment's geometry.
+  [[nodiscard]] std::string get_stop_file_path() const {
+    return get_stream_path(context_.get_host().directory, config_.stream, ".stopped");
+  }
+
   ClusterConfig config_;
   SegmentFile segment_file_;  // Before the sockets, so that a second writer is told about the lock, not about a port.
   StatisticsFile statistics_file_;
@@ -60,6 +76,7 @@ class WriterHost {
   std::jthread table_population_;
   ReaderWaker waker_{writer_};
   HostContext context_;
+  bool had_stop_file_ = unlink(get_stop_file_path().c_str()) == 0;
   HostClock clock_;
   HostListReloader reloader_;
   MemberClient member_client_;

@@ -43,7 +43,9 @@ ServiceNotifier::ServiceNotifier() {
 void ServiceNotifier::send_state(std::string_view state) const noexcept {
   if (address_length_ == 0) return;
   const auto* address = reinterpret_cast<const sockaddr*>(&address_);
-  TEMP_FAILURE_RETRY(sendto(socket_.get(), state.data(), state.size(), MSG_NOSIGNAL, address, address_length_));
+  // A supervisor with a full queue has keepalives to read, and the next one follows, so this one must not wait.
+  const int flags = MSG_NOSIGNAL | (state == "WATCHDOG=1" ? MSG_DONTWAIT : 0);
+  TEMP_FAILURE_RETRY(sendto(socket_.get(), state.data(), state.size(), flags, address, address_length_));
 }
 
 std::optional<std::string> Notification::find_value(std::string_view name) const {

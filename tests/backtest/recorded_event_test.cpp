@@ -173,6 +173,29 @@ TEST_F(RecordedEvent, MergedDefinitionWithUnknownFieldsSplitsNoEvent) {
   EXPECT_THAT(run_backtest(directory_.get_path("feed*")), ElementsAre(kPriceScale, 2 * kPriceScale));
 }
 
+TEST_F(RecordedEvent, OverlappingCsvFilesKeepAQuoteWithItsLevels) {
+  const std::string header = "time_ns,symbol,kind,bid_price,price,size,volume,update_flags\n";
+  std::string rows = "1,A,book_reset,,,5,0,0\n";
+  for (int bid = 1; bid <= 6; ++bid)
+    rows += fmt::format("{0},A,bid_level,,{1},1,1,0\n{0},A,quote,{1},,,,1\n", (bid + 1) / 2, bid);
+  static_cast<void>(write_file(header + rows));
+  static_cast<void>(directory_.write_file("feed2", header + rows + "9,A,bid_level,,0,1,1,1\n"));
+  Backtest backtest({.paths = {directory_.get_path("feed*")}}, {.symbols = {"A"}});
+  struct {
+    void on_event_end() {
+      const std::optional<Quote> quote = subscriber->get_fresh_quote({0});
+      const std::optional<Book> book = subscriber->get_fresh_book({0});
+      if (!quote || !book) return;
+      EXPECT_EQ(quote->bid_price, book->bids[0].price);
+      bids.insert(quote->bid_price / kPriceScale);
+    }
+    Subscriber* subscriber;
+    std::set<Price> bids;
+  } handler{&backtest.get_subscriber(), {}};
+  backtest.run_to_end(handler);
+  EXPECT_THAT(handler.bids, testing::IsSupersetOf({2, 4, 6}));
+}
+
 TEST_F(RecordedEvent, ExportedSnapshotShowsNoDefaultVolume) {
   start_recorder({});
   stream_.publish_update(make_trade(0, 1, {1, 500}));

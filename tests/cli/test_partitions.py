@@ -51,7 +51,7 @@ def test_host_takes_a_partition_while_it_has_demand(options, transport):
         wait_for_updates(options, "gamma", "options+2")
     supervisor.send_signal(signal.SIGINT)
     assert supervisor.wait(30) == 0
-    assert [path for path in options.directory.glob("*/furlong-*") if path.suffix != ".events"] == []
+    assert [path for path in options.directory.glob("*/furlong-*") if path.suffix not in (".events", ".stopped")] == []
 
 
 def test_partitions_fail_over_and_hand_over_by_themselves(options):

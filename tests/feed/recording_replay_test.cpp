@@ -157,6 +157,36 @@ TEST_P(RecordingReplayTest, RestartsOfStrategyRecorderAndPublisherLoseNothing) {
   }
 }
 
+TEST_P(RecordingReplayTest, PartsThatAreBeingCompressedLoseNothing) {
+  start_stream(5);
+  publish_updates(10'000);
+  for (const auto& [part_number, path] : find_parts(stream_->get_path())) {
+    for (const char* suffix : {".gz", ".zst", ".xz"}) std::ofstream(path + suffix) << "unfinished output";
+  }
+  start_strategy();
+  strategy_.poll_until_current();
+  EXPECT_EQ(strategy_.updates, reference_.updates);
+  EXPECT_THAT(strategy_.gaps, IsEmpty());
+}
+
+class RecordingReplayOfSymbols : public RecordingReplayTest {};
+
+TEST_F(RecordingReplayOfSymbols, DowntimeAfterARunWithSelectedSymbolsIsAGap) {
+  stream_.emplace(5, std::vector<std::string>{"SYM0"}, 1'000'000);
+  reference_.start(stream_->make_subscriber_options({}));
+  publish_updates(200);
+  stream_->finish_recording();
+  const ReaderPosition position = reference_.subscriber->get_resume_position();
+  reference_.updates.clear();
+  publish_updates(200, false);
+  stream_->start_recorder({});
+  stream_->record_all();
+  publish_updates(2000);
+  start_strategy(position);
+  strategy_.poll_until_current();
+  EXPECT_LT(expect_each_update_once_or_in_a_gap(), 300U);
+}
+
 TEST_P(RecordingReplayTest, RecorderThatIsKilledInTheOpeningKeyframeOfAPartLosesNothing) {
   start_stream(3, {}, 1'000'000);
   publish_updates(2000);

@@ -270,6 +270,13 @@ def test_debian_package_units_are_valid(debian_root, role):
     assert run_command("systemd-analyze", "verify", *options, unit) == ""
 
 
+@pytest.mark.parametrize("role", ["recorder", "stream-recorder"])
+def test_recorder_unit_has_the_host_option_only_with_a_cluster_file(debian_root, role):
+    unit = (debian_root / f"usr/lib/systemd/system/furlong-{role}@.service").read_text().replace("\\\n", " ")
+    arguments = re.search("^ExecStart=(.*)", unit, re.MULTILINE)[1].split()
+    assert ("$FURLONG_OPTIONS" in arguments) == ("--config" in arguments) == (role == "recorder")
+
+
 def test_debian_package_serves_a_strategy(debian_root, tmp_path):
     prefix = debian_root / "usr"
     (library,) = prefix.glob("lib/**/libfurlong_client.a")

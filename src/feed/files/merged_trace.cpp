@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <optional>
 #include <queue>
 #include <unordered_map>
 #include <utility>
@@ -56,6 +57,7 @@ class MergedTrace final : public BufferedTrace {
       order_.emplace(add_times(inputs_[input_index_].start_time_ns, source->cursor.get_time_ns()), input_index_);
     } else {
       source.reset();
+      closing_time_ns_ = time_ns_;
       overlap_.close_input(input_index_);
     }
     return true;
@@ -96,15 +98,18 @@ class MergedTrace final : public BufferedTrace {
     if (is_book_update) overlap_.keep_value(id, time_ns_, input_index_);
     if (needs_definition_[id]) emit_definition(time_ns_, make_definition(id, update.source_time_ns, symbol), update);
     needs_definition_[id] = false;
+    if (shared_book_time_ns_ == time_ns_) continue_event(update);
     emit_update(time_ns_, update);
   }
 
   // Levels count only in their input's order, so a book follows the input of its last reset. After the end of that
   // input, another one's level becomes an invalidation. False if `update` is dropped.
   bool accept_book_update(Update& update) {
-    if (update.kind == UpdateKind::kBookReset) book_input_indexes_[update.instrument_id] = input_index_;
     const auto book = book_input_indexes_.find(update.instrument_id);
-    if (book == book_input_indexes_.end() || book->second == input_index_) return true;
+    const bool is_foreign = book != book_input_indexes_.end() && book->second != input_index_;
+    if (is_foreign && (sources_[book->second] || closing_time_ns_ == time_ns_)) shared_book_time_ns_ = time_ns_;
+    if (update.kind == UpdateKind::kBookReset) book_input_indexes_[update.instrument_id] = input_index_;
+    if (!is_foreign || update.kind == UpdateKind::kBookReset) return true;
     if (!std::exchange(has_reported_book_, true)) {
       report_warning_(fmt::format(
           "{}: it changes a book whose last book_reset is in {}; its levels count only after a book_reset of its own, "
@@ -124,6 +129,10 @@ class MergedTrace final : public BufferedTrace {
   OverlapFilter overlap_;
   std::function<void(std::string_view)> report_warning_;
   std::unordered_map<std::uint32_t, std::size_t> book_input_indexes_;  // By merged id.
+  // At this time, two inputs have updates of one book. Its levels then come from one, and the rest of their events
+  // possibly from the other, so the remaining updates of this time are one event.
+  std::optional<std::int64_t> shared_book_time_ns_;
+  std::optional<std::int64_t> closing_time_ns_;  // When an input last ended.
   bool has_reported_book_ = false;
   std::vector<bool> needs_definition_;  // By merged id.
   // Of the current entry.

@@ -56,14 +56,14 @@ bool starts_before(const std::string& path, std::int64_t time_ns) try {
 }
 
 // The files that have at least the header of a block, by part number.
-std::multimap<std::uint32_t, std::string> find_written_files(const std::string& path) {
+std::map<std::uint32_t, std::string> find_written_files(const std::string& path) {
   if (std::filesystem::is_regular_file(path)) {
     if (read_part_number(path).value_or(0) != 0)
       throw std::runtime_error(path + ": name the recording without the part's number");
     return {{0, path}};
   }
-  std::multimap<std::uint32_t, std::string> parts;
-  if (std::filesystem::is_directory(std::filesystem::absolute(path).parent_path())) parts = find_parts(path);
+  std::map<std::uint32_t, std::string> parts;
+  if (std::filesystem::is_directory(std::filesystem::absolute(path).parent_path())) parts = find_readable_parts(path);
   std::erase_if(parts, [](const auto& part) { return is_unwritten_part(part.second); });
   if (!parts.empty()) return parts;
   throw std::runtime_error(
@@ -77,12 +77,15 @@ RecordingCursor::RecordingCursor(std::string path, const std::string& stream, co
     : path_(std::move(path)) {
   const bool has_position = start_after.epoch != Epoch{};
   const auto parts = find_written_files(path_);
-  const auto start = std::find_if(parts.rbegin(), std::prev(parts.rend()), [&](const auto& part) {
+  auto start = std::find_if(parts.rbegin(), std::prev(parts.rend()), [&](const auto& part) {
     return has_position ? is_keyframe_before(part.second, 0, start_after)
                         : start_time_ns && starts_before(part.second, *start_time_ns);
   });
+  std::unique_ptr<BlockFileTrace> part = open_part(start->second);
+  // The time of a run with selected symbols is a gap, if a later run has all.
+  while (start != parts.rbegin() && (part->get_content().flags & RecordedContent::kSelectedSymbols) != 0)
+    part = open_part((--start)->second);
   const auto& [part_number, part_path] = *start;
-  std::unique_ptr<BlockFileTrace> part = open_part(part_path);
   content_ = part->get_content();
   if (content_.stream_checksum != RecordedContent::describe_stream(stream).stream_checksum) {
     throw std::runtime_error(
@@ -127,7 +130,7 @@ std::size_t RecordingCursor::read_part() noexcept try {
 
 bool RecordingCursor::advance_part() {
   if (part_number_ == 0) return false;
-  const auto parts = find_parts(path_);
+  const auto parts = find_readable_parts(path_);
   const auto next = std::find_if(parts.upper_bound(part_number_), parts.end(),
                                  [](const auto& part) { return !is_unwritten_part(part.second); });
   if (next == parts.end()) return false;
@@ -141,6 +144,8 @@ bool RecordingCursor::advance_part() {
     part = open_part(next->second);
   } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): the next position reveals the hole.
   }
+  if (!part && !std::filesystem::exists(std::filesystem::symlink_status(next->second)))
+    return true;  // Its compression has just ended.
   adopt_part(next->first, part && part->get_content() == content_ ? std::move(part) : nullptr);
   return true;
 }

@@ -9,7 +9,7 @@ namespace furlong {
 
 std::optional<PartEnd> find_previous_end(const RecordingOptions& options) {
   if (!options.is_rotated() || options.should_overwrite) return std::nullopt;
-  auto parts = find_parts(options.path);
+  auto parts = find_readable_parts(options.path);
   if (!parts.empty() && is_unwritten_part(parts.rbegin()->second)) parts.erase(std::prev(parts.end()));
   std::optional<PartEnd> end;
   for (auto part = parts.rbegin(); part != parts.rend(); ++part) {
@@ -22,7 +22,9 @@ std::optional<PartEnd> find_previous_end(const RecordingOptions& options) {
     throw std::runtime_error(options.path + ": the recording was made " + (had_only_trades ? "with" : "without") +
                              " --trades-only; choose another path");
   }
-  return end;
+  // A part that claims every symbol must not open with the state of only some.
+  const std::uint32_t dropped_flags = end ? end->content.flags & ~options.content.flags : 0;
+  return (dropped_flags & RecordedContent::kSelectedSymbols) != 0 ? std::nullopt : end;
 }
 
 RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,

@@ -8,6 +8,7 @@
 #include <array>
 #include <filesystem>
 #include <stdexcept>
+#include <utility>
 
 #include "feed/files/block_reader.hpp"
 
@@ -44,6 +45,18 @@ std::multimap<std::uint32_t, std::string> find_parts(const std::string& recordin
     const auto part_number = parse_part_number(other);
     if (part_number && remove_compression_suffix(other).filename() == format_part_path(path.filename(), *part_number))
       parts.emplace(*part_number, other);
+  }
+  return parts;
+}
+
+std::map<std::uint32_t, std::string> find_readable_parts(const std::string& recording_path) {
+  const auto get_rank = [](const std::string& path) {
+    return std::pair(has_unsupported_compression(path), path.size());
+  };
+  std::map<std::uint32_t, std::string> parts;
+  for (const auto& [part_number, path] : find_parts(recording_path)) {
+    std::string& best_path = parts.try_emplace(part_number, path).first->second;
+    if (get_rank(path) < get_rank(best_path)) best_path = path;
   }
   return parts;
 }

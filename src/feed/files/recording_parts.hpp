@@ -16,6 +16,8 @@ namespace furlong {
 [[nodiscard]] std::string format_part_path(const std::string& recording_path, std::uint32_t part_number);
 // The existing parts' paths, by part number, including those with the further suffix of a compression.
 [[nodiscard]] std::multimap<std::uint32_t, std::string> find_parts(const std::string& recording_path);
+// One path for each part number. While a part is being compressed it has two files, and this is the uncompressed one.
+[[nodiscard]] std::map<std::uint32_t, std::string> find_readable_parts(const std::string& recording_path);
 // True if the suffix is that of a compression that ByteStream cannot decode.
 [[nodiscard]] bool has_unsupported_compression(const std::string& path);
 // Excludes other recorders until the result is closed.
