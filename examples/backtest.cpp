@@ -16,6 +16,7 @@ struct Strategy {
   int change_count = 0;
 
   void on_update(const furlong::Update&, const furlong::Delivery&) { update_order(); }
+  void on_event_end() { update_order(); }
   void on_gap(const furlong::Gap&) { update_order(); }
   void on_snapshot(const furlong::Snapshot&) { update_order(); }
   void on_status(furlong::Status) { update_order(); }

@@ -17,6 +17,12 @@ class Strategy {
       : subscriber_(subscriber), resting_prices_(subscriber.get_instrument_count()) {}
 
   void on_update(const furlong::Update&, const furlong::Delivery& delivery) { update_orders(delivery.instrument); }
+  // The instruments of an open event were pulled at its updates, and are fresh from its end on.
+  void on_event_end() {
+    for (std::uint32_t index = 0; index < resting_prices_.size(); ++index) {
+      if (!resting_prices_[index]) update_orders({index});
+    }
+  }
   void on_snapshot(const furlong::Snapshot&) { update_all_orders(); }
 
   // After a feed gap the status stays live, but no price is fresh until the feed restates it.

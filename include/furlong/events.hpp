@@ -72,8 +72,9 @@ struct alignas(64) DeliveredUpdate {
 };
 static_assert(sizeof(DeliveredUpdate) == 64);
 
-// Consecutive subscribed updates, in the subscriber's own buffer. Either all of them can be fresh, or none. It can end
-// inside a feed event, so act on your own state in on_event_end.
+// Up to 64 consecutive subscribed updates, in the subscriber's own buffer. A span is fresh only if it ends a feed
+// event, and if each of its updates is fresh. Act on your own state in on_event_end, which also follows one that is not
+// fresh.
 struct UpdateSpan {
   std::span<const DeliveredUpdate> updates;  // Not empty. Valid during the callback.
   Epoch epoch;

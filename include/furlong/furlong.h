@@ -254,7 +254,7 @@ typedef struct FurlongSubscriberOptions {
   // The updates after this position precede the first snapshot, or are a gap. A zero epoch: start at the snapshot.
   FurlongEpoch start_after_epoch;
   uint64_t start_after_sequence;
-  bool updates_only;  // Faster, but queries of an instrument answer only between a snapshot and the next update.
+  bool updates_only;  // Faster, but queries of prices answer only between a snapshot and the next update.
   const FurlongRecording* recording;  // Its updates precede those of the ring.
   // Instead of start_after_epoch: a position for each partition, as from furlong_subscriber_get_resume_positions.
   const FurlongPosition* start_after_partitions;
@@ -278,8 +278,8 @@ typedef struct FurlongDeliveredUpdate {
   bool is_event_end;
 } FurlongDeliveredUpdate;
 
-// At least one consecutive update. All of them are fresh while furlong_get_time_ns() <= fresh_until_ns.
-// It can end inside a feed event, so act on your own state in on_event_end.
+// 1 to 64 consecutive updates. All of them are fresh while furlong_get_time_ns() <= fresh_until_ns.
+// One that ends inside a feed event is never fresh, so act on your own state in on_event_end.
 typedef struct FurlongUpdateSpan {
   const FurlongDeliveredUpdate* updates;
   size_t update_count;

@@ -26,7 +26,9 @@ class SubscriberCore;
 class SubscriberWait;
 namespace python {
 class PythonSubscriber;
-}
+template <typename Row>
+struct BatchHandler;
+}  // namespace python
 namespace test_support {
 struct PollObserver;
 }
@@ -56,8 +58,8 @@ struct SubscriberOptions {
   // ring no longer has are a gap. A zero epoch: start at the snapshot.
   ReaderPosition start_after;
   // For a subscriber of every instrument that keeps its own state: saves a third of an update's cost, by not applying
-  // it to the subscriber's table. Off, because queries of an instrument are then empty except between a snapshot and
-  // the next update (journal/update-spans.md).
+  // it to the subscriber's table. Off, because queries of an instrument other than get_fresh_trading_status are then
+  // empty except between a snapshot and the next update (journal/update-spans.md).
   bool updates_only = false;
   // Instead of start_after: a position for each partition, as from Subscriber::get_resume_positions.
   std::vector<ReaderPosition> start_after_partitions;
@@ -153,7 +155,7 @@ class Subscriber {
     return make_book(find_fresh_state(instrument, kBookValid) != nullptr ? find_book_row(instrument, true)
                                                                          : std::span<const BookLevel>());
   }
-  // kLive if every subscribed partition is live.
+  // With several subscribed partitions: kLive if each is live and, without `conflate`, none has an open event.
   [[nodiscard]] Status get_status() const noexcept;
   // The time on get_time_ns() at which the subscriber becomes stale unless it reads more; or kNeverFreshNs.
   [[nodiscard]] std::int64_t get_fresh_until_ns() const noexcept {
@@ -232,6 +234,8 @@ class Subscriber {
  private:
   friend class SubscriberWait;
   friend class python::PythonSubscriber;
+  template <typename Row>
+  friend struct python::BatchHandler;
   friend struct test_support::PollObserver;
 
   // Ends a poll, also one whose callback threw.
@@ -261,6 +265,9 @@ class Subscriber {
   // Follows a poll that returned delivered_count. False if no work remains.
   [[nodiscard]] bool update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept;
 
+  // In on_next_partition: this poll gives that partition no turn, and poll_pending does not wait for it. False, without
+  // an effect, if an earlier poll_pending has left its work in the same way.
+  [[nodiscard]] bool skip_partition_turn() noexcept;
   void finish_change() noexcept;
   // For a client that hands events to the program after the poll: they expired before the program was done with them.
   // Bit i of `partitions` selects partition i.
@@ -287,9 +294,10 @@ class Subscriber {
     batch_->advance_position();
     return *batch_;
   }
-  [[nodiscard]] static bool has_state(detail::PollBatch& batch, std::uint32_t handle) noexcept {
+  [[nodiscard]] static bool has_state(detail::PollBatch& batch, std::uint32_t handle,
+                                      bool needs_only_status = false) noexcept {
     batch.apply_delivered_updates();
-    return handle < batch.instrument_count && batch.has_states &&
+    return handle < batch.instrument_count && (batch.has_states || needs_only_status) &&
            (batch.followed_words == nullptr || (batch.followed_words[handle / 64] >> (handle % 64) & 1U) != 0);
   }
 
@@ -317,7 +325,7 @@ class Subscriber {
   [[nodiscard]] const InstrumentState* find_fresh_state(InstrumentHandle instrument,
                                                         std::uint8_t field) const noexcept {
     const auto [batch, handle] = locate_instrument(instrument);
-    if (!has_state(*batch, handle)) return nullptr;
+    if (!has_state(*batch, handle, field == kStatusValid)) return nullptr;
     const InstrumentState& state = batch->instruments[handle].state;
     const std::uint8_t required = field | detail::kRequiredFields;
     if ((detail::get_valid_fields(state, batch->feed_gap) & required) != required) return nullptr;
@@ -443,6 +451,7 @@ std::size_t Subscriber::deliver_updates(Handler& handler) {
 template <typename Handler>
 std::size_t Subscriber::deliver_spans(Handler& handler) {
   detail::PollBatch& batch = *batch_;
+  batch.extend_step_to_event_end();
   const std::span updates(batch.updates.data() + batch.delivered_count, batch.updates.data() + batch.end_update_index);
   for (DeliveredUpdate& update : updates) update.is_event_end = detail::ends_event(update);
   const bool is_uniform = batch.is_all_valid && !batch.has_open_event() && batch.is_real_time;
@@ -450,13 +459,11 @@ std::size_t Subscriber::deliver_spans(Handler& handler) {
       batch.translated_updates != nullptr ? batch.translated_updates : updates.data(), updates.size());
   DeliveredUpdate* const end = updates.data() + updates.size();
   for (DeliveredUpdate* begin = updates.data(); begin != end;) {
-    DeliveredUpdate* const span_end = is_uniform ? end : std::max(batch.find_uniform_end(begin, end), begin + 1);
-    batch.current_update = span_end - 1;
-    const bool is_valid = is_uniform || !batch.is_invalid_after(span_end[-1]);
+    const auto [span_end, can_be_fresh] = batch.take_span(begin, end, is_uniform);
     const std::int64_t origin_time_ns = (batch.is_real_time ? updates.front() : *begin).origin_time_ns;
     const UpdateSpan span{
         delivered.subspan(static_cast<std::size_t>(begin - updates.data()), static_cast<std::size_t>(span_end - begin)),
-        batch.epoch, is_valid ? batch.deadline_rule.get_deadline(origin_time_ns) : kNeverFreshNs, batch.clock,
+        batch.epoch, can_be_fresh ? batch.deadline_rule.get_deadline(origin_time_ns) : kNeverFreshNs, batch.clock,
         batch.partition};
     deliver_with_event_end(batch, handler, span.updates.back().is_event_end, [&] { handler.on_updates(span); });
     begin = span_end;

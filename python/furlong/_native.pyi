@@ -10,6 +10,7 @@ from furlong._types import (
     BookLevel,
     BookReset,
     Epoch,
+    EventEnd,
     Gap,
     InstrumentState,
     PartitionState,
@@ -86,7 +87,7 @@ class Batch:
     @property
     def epochs(self) -> dict[int, Epoch]: ...
     @property
-    def event(self) -> Gap | Snapshot | Status | None: ...
+    def event(self) -> Gap | Snapshot | Status | EventEnd | None: ...
     @property
     def fresh_until_ns(self) -> int: ...
     def is_fresh(self) -> bool: ...

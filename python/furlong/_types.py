@@ -197,3 +197,10 @@ class Snapshot:
     changed_instruments: list[int]
     is_inside_event: bool = False
     partition: int = 0
+
+
+@dataclass(frozen=True)
+class EventEnd:
+    """The open feed event of this partition has ended, so its instruments can be fresh again."""
+
+    partition: int = 0

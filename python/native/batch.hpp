@@ -37,8 +37,9 @@ class Batch {
         epoch_(handler.epoch),
         epochs_(handler.epochs),
         event_(std::move(handler.event)),
-        has_valid_rows_(handler.rows.size() > handler.invalid_row_indexes.size()),
-        fresh_until_ns_(has_valid_rows_ && !(handler.gap && handler.find_epoch(handler.gap->partition))
+        has_valid_rows_(handler.has_valid_rows),
+        fresh_until_ns_(has_valid_rows_ && !handler.is_inside_event &&
+                                !(handler.gap && handler.find_epoch(handler.gap->partition))
                             ? handler.fresh_until_ns
                             : kNeverFreshNs),
         clock_(handler.clock),
@@ -55,8 +56,8 @@ class Batch {
     }
     if (fresh_until_ns_ == kNeverFreshNs) return;
     // is_fresh covers every value in the rows.
-    masked_rows_.reserve(handler.invalid_row_indexes.size());
-    for (const std::uint32_t index : handler.invalid_row_indexes) {
+    masked_rows_.reserve(handler.masked_row_indexes.size());
+    for (const std::uint32_t index : handler.masked_row_indexes) {
       masked_rows_.emplace_back(index, handler.rows[index]);
       mask_row(rows_.mutable_data()[index]);
     }

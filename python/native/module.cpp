@@ -100,7 +100,7 @@ void declare_batch(py::module_& module, const char* name, const char* help, cons
       .def_property_readonly("epoch", &Self::get_epoch, "Of the last row.")
       .def_property_readonly("epochs", &Self::get_epochs, "The epoch of each partition's rows.")
       .def_property_readonly("event", &Self::get_event,
-                             "The Gap, Snapshot or Status that came after the rows, or None.")
+                             "The Gap, Snapshot, Status or EventEnd that came after the rows, or None.")
       .def_property_readonly("fresh_until_ns", &Self::get_fresh_until_ns,
                              "The minimum over the rows of valid instruments. NEVER_FRESH_NS if there are none, or if "
                              "event is a Gap.")
@@ -238,11 +238,12 @@ void declare_subscriber(py::module_& module) {
            "Returns when poll has work or after timeout_ns. Releases the GIL.")
       .def("read_batch", &PythonSubscriber::read_batch, "timeout_ns"_a = kDefaultTimeoutNs,
            "max_count"_a = kDefaultBatchCount,
-           "Returns the pending updates, up to max_count or the next event. If nothing is pending, waits without the "
-           "GIL for at most timeout_ns.")
+           "Returns the pending updates, up to the next event, or to max_count and the rest of that feed event. If "
+           "nothing "
+           "is pending, waits without the GIL for at most timeout_ns.")
       .def("read_changes", &PythonSubscriber::read_changes, "timeout_ns"_a = kDefaultTimeoutNs,
            "max_count"_a = kDefaultChangeCount,
-           "Like read_batch, for conflate=True. Each instrument has at most one row.");
+           "Like read_batch, for conflate=True. The rows are of one state, and each instrument has at most one.");
   declare_subscription(type);
   declare_queries(type);
   declare_partition_queries(type);

@@ -133,13 +133,12 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
                             .rows = rows,
                             .max_count = static_cast<std::size_t>(max_count),
                             .is_live_unreported = is_live_unreported_,
+                            .open_event_partitions = open_event_partitions_,
                             .epoch = subscriber_->get_epoch()};
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     while (true) {
-      // The rows have one epoch.
-      subscriber_->poll_pending_while(handler,
-                                      [&] { return rows.empty() || subscriber_->get_epoch() == handler.epoch; });
+      subscriber_->poll_pending_while(handler, [&] { return handler.can_continue(); });
       if (!rows.empty() || is_live_unreported_ || !is_real_time_ || get_time_ns() >= deadline_ns) break;
       // A poll also follows a timeout: only a poll records the deadline of the state that the program then acts on.
       wait_until(subscribers, deadline_ns);

@@ -68,9 +68,10 @@ class PythonSubscriber {
   std::vector<ChangeRow> change_rows_;
   std::shared_ptr<BatchExpiry> last_batch_;  // If nothing was read since.
   std::shared_ptr<ExpiredBatches> expired_batches_ = std::make_shared<ExpiredBatches>();
-  bool is_live_unreported_ = false;  // read_batch has deferred a change to kLive.
-  bool is_busy_ = false;             // poll, wait or read_batch is running.
-  bool is_waiting_ = false;          // A thread is using subscriber_ without the GIL.
+  std::uint64_t open_event_partitions_ = 0;  // For BatchHandler.
+  bool is_live_unreported_ = false;          // read_batch has deferred a change to kLive.
+  bool is_busy_ = false;                     // poll, wait or read_batch is running.
+  bool is_waiting_ = false;                  // A thread is using subscriber_ without the GIL.
 };
 
 }  // namespace furlong::python

@@ -53,7 +53,7 @@ void BatchReader::update_deadline_offset() noexcept {
 
 std::optional<GapCause> BatchReader::read(PollBatch& batch, std::uint64_t max_count) noexcept {
   batch.deadline_rule = deadline_rule_;
-  if (held_end_position_ > state_.ring_position && !has_new_records()) [[unlikely]] {
+  if (is_holding_event() && !has_new_records()) [[unlikely]] {
     planner_.record_ring_end();
     return std::nullopt;
   }
@@ -275,8 +275,9 @@ std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept 
   const UpdateKind kind = record.update.kind;
   state_.next_sequence = record.sequence;  // Accounts for skipped slots, also if this record is not consumed.
   if (kind == kInterruptRecord) return GapCause::kHostRecovery;
-  if (kind == UpdateKind::kDefinition && !table_.is_filtered() &&
-      table_.get_handle(record.update.instrument_id) == InstrumentTable::kNone) {
+  const bool is_new_binding = kind == UpdateKind::kDefinition && !table_.is_filtered() &&
+                              table_.get_handle(record.update.instrument_id) == InstrumentTable::kNone;
+  if (is_new_binding) {
     if (planner_.get_slot_count() >= kSymbolPrefetchDistance) prefetch_later_symbols();
     if (state_.feed_gap.sequence != 0) batch.is_all_valid = false;  // Its status may have been missed.
   }
@@ -289,6 +290,9 @@ std::optional<GapCause> BatchReader::consume_special(PollBatch& batch) noexcept 
   const std::uint32_t handle = table_.get_handle(record.update.instrument_id);
   if (has_instrument(record.update) && handle != InstrumentTable::kNone) {
     if (detail::may_invalidate_instrument(record.update)) batch.is_all_valid = false;
+    // The binding outlasts a rewind, so the instrument must count as invalid until its definition is delivered.
+    if (is_new_binding && !batch.is_all_valid)
+      table_.get_invalid_handles().update(handle, table_.get_instruments()[handle].state, state_.feed_gap);
     detail::set_instrument(record, handle);
     ++batch.update_count;
   }

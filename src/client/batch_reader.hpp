@@ -49,6 +49,7 @@ class BatchReader {
   // Consumes the next record, which the caller has applied.
   void skip_record(const Record& record, detail::PollBatch& batch) noexcept;
 
+  [[nodiscard]] bool is_holding_event() const noexcept { return held_end_position_ > state_.ring_position; }
   // Makes the next read() examine a held event again, whose instruments may no longer be subscribed.
   void release_held_event() noexcept { held_end_position_ = 0; }
 

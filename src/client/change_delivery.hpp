@@ -50,7 +50,7 @@ class ChangeDelivery {
       if (queue_.get_size() > 1) now_ns = batch_.clock();
       end_ns_ = now_ns + std::min(kMaxDurationNs, batch_.max_age_ns / 8) / batch_.sharing_count;
     }
-    if (queue_.get_size() == 0 || now_ns > end_ns_) return false;
+    if (queue_.get_size() == 0 || (now_ns > end_ns_ && !batch_.takes_all_changes)) return false;
     queue_.pop(batch_);
     batch_.is_delivering_change = true;
     return true;
@@ -62,7 +62,10 @@ class ChangeDelivery {
     if (now_ns > batch_.change.fresh_until_ns && batch_.changed_state.has_valid(detail::kRequiredFields))
       repeat_change(batch_.change.instrument);
   }
-  void finish_poll() noexcept { end_ns_ = kNoTimeNs; }
+  void finish_poll() noexcept {
+    end_ns_ = kNoTimeNs;
+    batch_.takes_all_changes = false;
+  }
 
  private:
   // A poll ends after this much time in callbacks, which bounds what they add to the age of a state.

@@ -31,7 +31,7 @@ struct EventScan {
     if (kind == UpdateKind::kFeedGap || kind == kEpochRecord || kind == kInterruptRecord)
       return {kInterrupted, position};
     if (is_control(kind)) {
-      has_paused |= kind != kClockBoundRecord;  // A receiver renews its clock bound between any two datagrams.
+      has_paused |= kind == kHeartbeatRecord;  // The others are the host's own, and can follow any update.
     } else if (!detail::continues_event(record.update)) {
       return {kEnded, position + 1};
     }

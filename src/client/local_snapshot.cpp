@@ -172,8 +172,9 @@ inline void LocalSnapshot::mark_changed(std::uint32_t handle, bool is_changed) n
 
 void LocalSnapshot::collect_changes(const StreamState& state) noexcept {
   // A feed gap changes the validity of every instrument without touching its entry.
-  const bool is_all_changed = is_same_epoch_ ? state.feed_gap.sequence >= previous_.next_sequence
-                                             : state.feed_gap.sequence != 0 || previous_.feed_gap.sequence != 0;
+  const bool has_feed_gap = is_same_epoch_ ? state.feed_gap.sequence >= previous_.next_sequence
+                                           : state.feed_gap.sequence != 0 || previous_.feed_gap.sequence != 0;
+  const bool is_all_changed = has_feed_gap || is_updates_only_;
   const auto instruments = table_.get_instruments();
   is_changed_.resize(std::max(instruments.size(), is_changed_.size()));
   changed_.resize(instruments.size());

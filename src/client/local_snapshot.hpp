@@ -16,7 +16,9 @@ namespace furlong {
 // Brings an InstrumentTable to the segment's exact state, and tracks which instruments that changed.
 class LocalSnapshot {
  public:
-  explicit LocalSnapshot(InstrumentTable& table) : table_(table) {}
+  // With is_updates_only the table is not the program's state, so every instrument counts as changed.
+  explicit LocalSnapshot(InstrumentTable& table, bool is_updates_only = false)
+      : table_(table), is_updates_only_(is_updates_only) {}
 
   // Precedes the first take() from a segment, and one for which the table has started to follow more symbols.
   void reserve(std::uint32_t max_instruments);
@@ -54,6 +56,7 @@ class LocalSnapshot {
   void collect_changes(const StreamState& state) noexcept;
 
   InstrumentTable& table_;
+  bool is_updates_only_;
   const SegmentView* view_ = nullptr;
   StreamState previous_;
   bool accepts_lower_epoch_ = false;

@@ -13,8 +13,10 @@ using detail::PollStep;
 template <typename GetStatus>
 Status PartitionedSubscriber::combine_statuses(GetStatus get_status) const noexcept {
   Status status = former_fresh_ != 0 ? Status::kStale : Status::kLive;
-  for (PartitionSet rest = open_ & ~joining_; rest != 0; rest &= rest - 1)
-    status = std::max(status, get_status(*partitions_[std::countr_zero(rest)].core));
+  for (PartitionSet rest = open_ & ~joining_; rest != 0; rest &= rest - 1) {
+    SubscriberCore& core = *partitions_[std::countr_zero(rest)].core;
+    status = std::max({status, get_status(core), has_open_event(core.get_batch()) ? Status::kStale : Status::kLive});
+  }
   return status != Status::kLive && index_.status == Status::kBlind ? Status::kBlind : status;
 }
 
@@ -59,10 +61,22 @@ PollStep PartitionedSubscriber::poll_next_partitions() noexcept {
     if (reports_next_partition_ && !std::exchange(is_turn_announced_, true)) return PollStep::kNextPartition;
     is_turn_announced_ = false;
     unpolled_ &= ~make_partition_set(current_, current_);
+    skipped_ &= ~make_partition_set(current_, current_);
+    overdue_ &= skipped_;
     is_in_turn_ = true;
     if (const PollStep step = translate_step(core.start_poll()); step != PollStep::kDone) return step;
   }
   return finish_poll();
+}
+
+bool PartitionedSubscriber::skip_turn() noexcept {
+  const PartitionSet partition = make_partition_set(current_, current_);
+  if ((overdue_ & partition) != 0) return false;
+  if (partitions_[current_].core->has_work()) skipped_ |= partition;
+  unpolled_ &= ~partition;
+  pending_ &= ~partition;
+  is_turn_announced_ = false;
+  return true;
 }
 
 inline void PartitionedSubscriber::finish_turn() noexcept {
@@ -83,7 +97,9 @@ inline PollStep PartitionedSubscriber::translate_step(PollStep step) noexcept {
     add_handles(current_);
   if (step == PollStep::kDone) {
     finish_turn();
-    return step;
+    if (index_.status != Status::kLive || !has_open_event(*batch_)) return step;
+    index_.status = Status::kStale;
+    return PollStep::kCombinedStatus;
   }
   reported_partition_ = current_;
   if (!std::exchange(has_callbacks_, true)) {
@@ -121,7 +137,8 @@ inline void PartitionedSubscriber::translate_updates() noexcept {
   const std::uint32_t run_size = handles_.get_run_size(current_);
   const std::uint32_t partition_count = rule_.get_count();
   const std::uint32_t partition = current_;
-  const detail::PendingUpdate* const end = batch_->updates.data() + batch_->end_update_index;
+  // A span can reach to the end of the step's last event.
+  const detail::PendingUpdate* const end = batch_->updates.data() + batch_->find_event_end(batch_->end_update_index);
   DeliveredUpdate* copy = translated_updates_.data();
   for (const auto* pending = batch_->updates.data() + batch_->delivered_count; pending != end; ++pending, ++copy) {
     *copy = *pending;
@@ -194,6 +211,7 @@ bool PartitionedSubscriber::has_own_work() const noexcept {
 
 void PartitionedSubscriber::begin_pending_work() noexcept {
   pending_ = open_;
+  overdue_ = skipped_;
   for (Partition& partition : partitions_) {
     if (partition.core) partition.pending_work = partition.core->get_pending_work();
     partition.change_count = 0;
@@ -212,8 +230,10 @@ bool PartitionedSubscriber::update_pending_work() noexcept {
 
 std::int64_t PartitionedSubscriber::get_fresh_until_ns() const noexcept {
   std::int64_t fresh_until_ns = former_fresh_ != 0 ? kNeverFreshNs : std::numeric_limits<std::int64_t>::max();
-  for (PartitionSet rest = open_ & ~joining_; rest != 0; rest &= rest - 1)
-    fresh_until_ns = std::min(fresh_until_ns, batches_[std::countr_zero(rest)]->fresh_until_ns);
+  for (PartitionSet rest = open_ & ~joining_; rest != 0; rest &= rest - 1) {
+    const detail::PollBatch& batch = *batches_[std::countr_zero(rest)];
+    fresh_until_ns = has_open_event(batch) ? kNeverFreshNs : std::min(fresh_until_ns, batch.fresh_until_ns);
+  }
   return fresh_until_ns;
 }
 

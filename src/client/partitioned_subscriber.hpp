@@ -36,6 +36,8 @@ struct SubscriberImage {
 // - A subscribed symbol is subscribed in the core of its partition, and a prefix in that of every partition that can
 //   have a symbol with it. A core that has neither is destroyed by the next poll, which ends the host's demand.
 // - Each status step of a core that is not kLive is followed by a kCombinedStatus step that is not kLive.
+// - While the program has a part of one partition's open event, the combined status is not kLive: on_event_end has no
+//   partition, so another partition's would pass for the end of that event.
 class PartitionedSubscriber {
  public:
   // `provider` must outlive it.
@@ -63,6 +65,7 @@ class PartitionedSubscriber {
   [[nodiscard]] bool has_own_work() const noexcept;
 
   // Subscriber documents the rest.
+  [[nodiscard]] bool skip_turn() noexcept;
   void finish_change() noexcept;
   void begin_pending_work() noexcept;
   [[nodiscard]] bool update_pending_work() noexcept;
@@ -111,6 +114,9 @@ class PartitionedSubscriber {
   [[nodiscard]] detail::PollStep report_former_partition() noexcept;
   [[nodiscard]] detail::PollStep finish_poll() noexcept;
   void finish_turn() noexcept;
+  [[nodiscard]] bool has_open_event(const detail::PollBatch& batch) const noexcept {
+    return batch.has_open_event() && !batch.is_conflating && cores_.size() > 1;
+  }
   // Subscriber::poll marks one batch as polling, and its end unmarks the batch that is current by then.
   void switch_batch(detail::PollBatch& batch) noexcept {
     batch.is_polling = std::exchange(batch_->is_polling, false);
@@ -141,6 +147,8 @@ class PartitionedSubscriber {
   PartitionSet joining_ = 0;
   PartitionSet former_fresh_ = 0;  // Partitions of the previous rule whose kStale is due.
   PartitionSet pending_ = 0;       // The running poll_pending has not finished them.
+  PartitionSet skipped_ = 0;       // They had work at a skip_turn, and no turn since.
+  PartitionSet overdue_ = 0;       // Those of skipped_ that an earlier poll_pending skipped.
 
   PartitionSet unpolled_ = 0;  // In this poll.
   std::uint32_t current_ = 0;  // The partition whose turn it is, or the first candidate for the next turn.

@@ -20,8 +20,13 @@ class SnapshotRecovery {
   static constexpr std::int64_t kAdditionRetryNs = 100 * kMicrosecondNs;
 
   SnapshotRecovery(detail::PollBatch& batch, SegmentAttachment& segment, InstrumentTable& table,
-                   Subscription& subscription, BatchReader& reader) noexcept
-      : batch_(batch), segment_(segment), table_(table), subscription_(subscription), reader_(reader) {}
+                   Subscription& subscription, BatchReader& reader, bool is_updates_only) noexcept
+      : batch_(batch),
+        segment_(segment),
+        table_(table),
+        subscription_(subscription),
+        reader_(reader),
+        snapshot_(table, is_updates_only) {}
 
   // Follows each change of the segment's view, also to none.
   void record_segment_change() noexcept {
@@ -62,7 +67,7 @@ class SnapshotRecovery {
   Subscription& subscription_;
   BatchReader& reader_;
   SymbolScan scan_;
-  LocalSnapshot snapshot_{table_};
+  LocalSnapshot snapshot_;
   StreamState exact_state_;  // A state that the reader has passed, with its exact feed position.
   std::array<InstrumentHandle, 2> renamed_instruments_{};
   bool may_have_unreported_loss_ = false;  // As of the last snapshot.

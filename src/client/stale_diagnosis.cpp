@@ -7,7 +7,12 @@ namespace furlong {
 StaleReason StaleDiagnosis::diagnose(std::int64_t now_ns) const noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!view) return StaleReason::kNoSnapshot;
-  const std::optional<StreamState> head = is_behind() ? view->read_head() : reader_.get_state();
+  std::optional<StreamState> head = is_behind() ? view->read_head() : reader_.get_state();
+  // The host's records behind a held event say why its end is missing.
+  if (const auto newest = head && reader_.is_holding_event() ? view->read_head() : std::nullopt) {
+    head->flags = newest->flags;
+    head->feed_mark = newest->feed_mark;
+  }
   const bool is_slow = !gap_cause_ || gap_cause_ == GapCause::kLapped || gap_cause_ == GapCause::kLate;
   if (!head) return is_slow ? StaleReason::kNoData : StaleReason::kNoSnapshot;
   const std::int64_t age_ns = get_age_ns(*head, now_ns);

@@ -100,6 +100,8 @@ bool Subscriber::update_pending_work(detail::PendingWork& work, std::size_t deli
   return core_ ? core_->update_pending_work(work, delivered_count) : partitions_->update_pending_work();
 }
 
+bool Subscriber::skip_partition_turn() noexcept { return partitions_->skip_turn(); }
+
 void Subscriber::finish_change() noexcept { core_ ? core_->finish_change() : partitions_->finish_change(); }
 
 void Subscriber::report_expiry(std::uint64_t partitions) noexcept {

@@ -345,7 +345,7 @@ inline std::int64_t SubscriberCore::get_next_deadline_ns() const noexcept {
 bool SubscriberCore::prepare_change() noexcept {
   if (batch_.is_delivering_change) finish_change();
   // A gap or an interrupted read leaves states that are not the latest.
-  if (gap_cause_ || (is_read_interrupted_ && has_new_records())) return false;
+  if (gap_cause_ || (is_read_interrupted_ && !batch_.takes_all_changes && has_new_records())) return false;
   return changes_.prepare_change(now_ns_);
 }
 
@@ -381,7 +381,8 @@ PollStep SubscriberCore::finish_batch() noexcept {
 
 [[gnu::noinline]] PollStep SubscriberCore::change_symbol() noexcept {
   const std::optional<SegmentView>& view = segment_.get_view();
-  if (!view || !recovery_.change_symbol(*view)) {
+  // With updates_only, only a whole snapshot gives the states that on_snapshot can query.
+  if (!view || batch_.is_updates_only || !recovery_.change_symbol(*view)) {
     gap_cause_ = GapCause::kSymbolChange;
     publish_position();
     return report_stale();

@@ -161,7 +161,7 @@ class SubscriberCore {
   ExpiryMonitor expiry_;
   detail::PollBatch batch_;
   std::optional<GapCause> gap_cause_ = GapCause::kHostRecovery;  // Set from a gap until its snapshot.
-  SnapshotRecovery recovery_{batch_, segment_, table_, subscription_, reader_};
+  SnapshotRecovery recovery_{batch_, segment_, table_, subscription_, reader_, options_.updates_only};
   HistoryReader history_{options_, get_start_position(options_), table_};
   ChangeDelivery changes_{batch_, table_};
   StaleDiagnosis diagnosis_{batch_, segment_, reader_, gap_cause_};

@@ -123,6 +123,42 @@ TEST_F(FeedEvent, ClockBoundInsideAnEventKeepsItHeldAndLimitsItsDeadlines) {
   EXPECT_THAT(drain_events(), ElementsAre("stale", "update 1 not_fresh", "update 2 not_fresh last", "end"));
 }
 
+TEST_F(FeedEvent, HostsOwnRecordsInsideAnEventKeepItHeld) {
+  subscribe();
+  host.publish(make_part(kIbm, 1));
+  host.get_writer().set_feed_mark({.next_sequence = 5});
+  host.get_writer().set_flags(kInLossFlag);
+  host.get_writer().commit();
+  EXPECT_THAT(drain_events(), IsEmpty());
+  host.publish(make_last(kIbm, 2));
+  EXPECT_THAT(drain_events(), ElementsAre("update 1 query=2", "update 2 query=2 last", "end"));
+}
+
+TEST_F(FeedEvent, FlagsBehindAHeldEventExplainItsStalePeriod) {
+  subscribe();
+  host.publish(make_part(kIbm, 1));
+  host.get_writer().stop();
+  EXPECT_THAT(drain_after(2 * kMaxAgeNs), ElementsAre("stale"));
+  Subscriber later({.stream = "test", .clock = &get_test_time_ns}, host.make_provider());
+  log.drain(later);
+  EXPECT_EQ(subscriber->describe_staleness(), later.describe_staleness());
+}
+
+TEST_F(FeedEvent, ListingThatWasHeldIsNotFreshWithoutItsStatus) {
+  constexpr std::uint32_t kNew = 3;
+  subscribe({.max_age_ns = kSecondNs});
+  host.publish(make_status(kNew, 0, TradingStatus::kHalted));  // It precedes the definition, so it is unknown.
+  Update definition = define_symbol(kNew, "NEW");
+  definition.flags = 0;
+  host.publish(definition);
+  EXPECT_THAT(drain(), IsEmpty());
+  EXPECT_THAT(drain_after(100 * kMillisecondNs), IsEmpty());  // The subscriber checks whether all are valid again.
+  host.publish_batch({make_last(kNew, 1), make_last(kNew, 2)});
+  EXPECT_THAT(drain(), ElementsAre("update 5 NEW not_fresh", "update 6 NEW not_fresh", "update 7 NEW not_fresh"));
+  host.publish(make_status(kNew, 0, TradingStatus::kTrading));
+  EXPECT_THAT(drain(), ElementsAre("update 8 NEW"));
+}
+
 TEST_F(FeedEvent, EventThatIsTooLargeToHoldBackIsFreshOnlyOnceItsEndIsRead) {
   subscribe();
   constexpr Price kUpdateCount = 3 * detail::PollBatch::kMaxEventSize;

@@ -307,6 +307,42 @@ TEST_F(LargePartitions, FirstSnapshotOfAnAddedPartitionIsNoLargerThanAnAdditionS
   expect_failure("added-partition-stalls-reader", [&] { EXPECT_LE(max_added_count, kMaxStepSize); });
 }
 
+// The other partitions' on_event_end must not pass for the end of the open event.
+TEST_F(Partitions, OpenEventIsAStalePeriodOfTheCombinedStatusOnly) {
+  start_host();
+  subscribe();
+  Update part = make_distinct_quote(0, 7);
+  part.flags = 0;
+  host.publish(0, part);
+  host.publish_heartbeat(0);
+  host.publish_quote("IBM");
+  EXPECT_THAT(drain(), ElementsAre("0 update 5 AAPL not_fresh", "stale", "1 update 3 IBM"));
+  EXPECT_EQ(subscriber->get_fresh_until_ns(), kNeverFreshNs);
+  EXPECT_TRUE(is_fresh("BAC") && is_fresh("IBM") && !is_fresh("AAPL"));
+  host.publish_quote("BAC");
+  EXPECT_THAT(drain(), ElementsAre("0 update 6 BAC", "live"));
+  EXPECT_TRUE(is_fresh("AAPL"));
+}
+
+TEST_F(Partitions, SpanHasAWholeEventWhoseUpdatesHaveDifferentAges) {
+  start_host();
+  subscribe({.symbols = {"IBM", "BAC", "AAPL"}});
+  Update part = make_distinct_quote(0, 7);
+  part.flags = 0;
+  host.publish(0, part);
+  test_time_ns += kMaxAgeNs / 4;
+  host.publish_quote("BAC");
+  struct SpanLog {
+    void on_updates(const UpdateSpan& span) {
+      EXPECT_TRUE(span.is_fresh());
+      for (const DeliveredUpdate& entry : span.updates) handles.push_back(entry.instrument.index);
+    }
+    std::vector<std::uint32_t> handles;
+  } span_log;
+  subscriber->poll_pending(span_log);
+  EXPECT_THAT(span_log.handles, ElementsAre(2, 1));
+}
+
 TEST_F(Partitions, TimeWithoutARuleCountsTowardsBlind) {
   subscribe({.symbols = {"XOM"}});
   test_time_ns += kSecondNs / 2;

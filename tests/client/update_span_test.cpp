@@ -1,4 +1,7 @@
-// Spans, and a subscriber without states, give the same updates with the same freshness as single callbacks.
+// Spans, and a subscriber without states, give the same updates as single callbacks. A span is fresh exactly if it ends
+// an event and each of its updates is fresh.
+
+#include <set>
 
 #include "client/subscriber_fixture.hpp"
 #include "support/random_feed.hpp"
@@ -8,10 +11,8 @@ namespace {
 
 // Logs each update, and every other callback.
 struct SequenceLog {
-  void add_update(const Update& update, std::uint64_t sequence, InstrumentHandle instrument, bool is_event_end,
-                  bool is_fresh) {
-    lines.push_back(
-        testing::PrintToString(std::tuple(sequence, instrument.index, update.payload_words, is_event_end, is_fresh)));
+  void add_update(const Update& update, std::uint64_t sequence, InstrumentHandle instrument, bool is_event_end) {
+    lines.push_back(testing::PrintToString(std::tuple(sequence, instrument.index, update.payload_words, is_event_end)));
   }
   // A subscriber without states can repeat the report of an incomplete state.
   void on_gap(const Gap& gap) {
@@ -24,17 +25,28 @@ struct SequenceLog {
 
 struct UpdateLog : SequenceLog {
   void on_update(const Update& update, const Delivery& delivery) {
-    add_update(update, delivery.sequence, delivery.instrument, delivery.is_event_end, delivery.is_fresh());
+    add_update(update, delivery.sequence, delivery.instrument, delivery.is_event_end);
+    if (delivery.is_fresh()) fresh_sequences.insert(delivery.sequence);
   }
+
+  std::set<std::uint64_t> fresh_sequences;
 };
 
 struct SpanLog : SequenceLog {
   void on_updates(const UpdateSpan& span) {
     max_size = std::max(max_size, span.updates.size());
-    for (const DeliveredUpdate& entry : span.updates)
-      add_update(entry.update, entry.sequence, entry.instrument, entry.is_event_end, span.is_fresh());
+    std::size_t fresh_count = 0;
+    for (const DeliveredUpdate& entry : span.updates) {
+      add_update(entry.update, entry.sequence, entry.instrument, entry.is_event_end);
+      fresh_count += reference->fresh_sequences.count(entry.sequence);
+    }
+    EXPECT_EQ(span.is_fresh(), fresh_count == span.updates.size() && span.updates.back().is_event_end);
+    // A fresh update loses its freshness only to its own event.
+    if (span.is_fresh() || fresh_count == 0) return;
+    EXPECT_TRUE(std::ranges::none_of(span.updates.first(span.updates.size() - 1), &DeliveredUpdate::is_event_end));
   }
 
+  const UpdateLog* reference = nullptr;
   std::size_t max_size = 0;
 };
 
@@ -52,24 +64,35 @@ TEST(UpdateSpans, EqualSingleUpdatesInRandomFeeds) {
     options.updates_only = seed % 3 != 0;
     Subscriber subscriber(options, host.make_provider());
     UpdateLog expected;
-    SpanLog log;
-    for (int round = 0; round < 20; ++round) {
-      for (std::uint64_t count = random() % (round % 7 == 6 ? 2000 : 200); count != 0; --count) {
-        Update update = feed.generate_update(host.get_epoch());
-        if (seed % 4 < 2 && random() % 2 == 0) update.flags &= ~kEndOfEventFlag;
-        host.publish(update);
-      }
-      if (random() % 2 == 0) host.publish_heartbeat();
+    SpanLog log{.reference = &expected};
+    const auto poll_subscribers = [&] {
       test_time_ns += kMillisecondNs;
       do reference.poll(expected);
       while (reference.has_work());
       do subscriber.poll(log);
       while (subscriber.has_work());
+    };
+    for (int round = 0; round < 20; ++round) {
+      for (std::uint64_t count = random() % (round % 7 == 6 ? 2000 : 200); count != 0; --count) {
+        const EpochModel& epoch = host.get_epoch();
+        Update update = feed.generate_update(epoch);
+        if (seed % 4 < 2 && random() % 2 == 0) update.flags &= ~kEndOfEventFlag;
+        const bool defines_other_symbol =
+            update.kind == UpdateKind::kDefinition &&
+            epoch.get_state(update.instrument_id, epoch.get_last_sequence()).symbol != update.symbol;
+        host.publish(update);
+        // The gap of updates_only reaches to the newest update.
+        if (!options.updates_only || !defines_other_symbol) continue;
+        host.publish_heartbeat();
+        poll_subscribers();
+      }
+      if (random() % 2 == 0) host.publish_heartbeat();
+      poll_subscribers();
     }
     ASSERT_EQ(log.lines, expected.lines) << "seed=" << seed;
     max_size = std::max(max_size, log.max_size);
   }
-  EXPECT_GE(max_size, 16U);
+  EXPECT_EQ(max_size, 64U);
 }
 
 using UpdateSpanTest = SubscriberFixture;
@@ -104,6 +127,24 @@ TEST_F(UpdateSpanTest, UpdatesOnlySubscriberHasStatesOnlyFromASnapshotToTheNextU
   EXPECT_THAT(drain(), testing::Contains(HasSubstr("snapshot 1:105")));
   EXPECT_EQ(subscriber->get_last_state(kFirstHandle), host.get_epoch().get_state(0, 105));
   EXPECT_THROW(subscribe({.symbols = {"IBM"}, .updates_only = true}), std::invalid_argument);
+}
+
+TEST_F(UpdateSpanTest, UpdatesOnlySnapshotOfANewSessionListsAnInstrumentThatLostItsQuote) {
+  subscribe({.updates_only = true});
+  host.publish_quotes(0, 1);
+  drain();
+  host.begin_epoch();
+  host.publish(define_symbol(0, "IBM"));
+  EXPECT_THAT(drain(), testing::Contains("snapshot 2:1 IBM BAC XOM"));
+}
+
+TEST_F(UpdateSpanTest, UpdatesOnlySnapshotOfASymbolChangeHasEveryState) {
+  subscribe({.updates_only = true});
+  host.publish_batch({make_distinct_trade(0, 1), make_status(0, 0, TradingStatus::kHalted), define_symbol(1, "META")});
+  EXPECT_THAT(drain(), ElementsAre("update 4 IBM", "update 5 IBM", "stale", "gap symbol_change 6..6",
+                                   "snapshot 1:6 IBM BAC XOM META", "live"));
+  EXPECT_EQ(subscriber->get_last_state(kFirstHandle), host.get_epoch().get_state(0, 6));
+  EXPECT_EQ(subscriber->get_last_state({3}), host.get_epoch().get_state(1, 6));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ import time
 
 HEADER = "<IBBHq"
 SOURCE_TIME_NS = 42
+UPDATE_SIZE = 40
 
 
 def make_quote(instrument_id, bid_price, ask_price, bid_size=1, ask_size=2):
@@ -41,13 +42,13 @@ def make_trade_summary(instrument_id, price, size, volume):
 class Publisher:
     """Publishes a sequenced feed as the stream "python" in `directory`, with a ring of 4096 slots."""
 
-    def __init__(self, library_path, directory):
+    def __init__(self, library_path, directory, max_instruments=16, max_age="60s"):
         config_path = directory / "cluster.toml"
         config_path.write_text(f"""
             stream = "python"
-            max_instruments = 16
+            max_instruments = {max_instruments}
             user_kind_count = 16
-            max_age = "60s"
+            max_age = "{max_age}"
             [network]
             transport = "unicast"
             [feed]
@@ -73,16 +74,20 @@ class Publisher:
             assert time.monotonic() < deadline
             self.publish_heartbeat()
 
-    def call_publisher(self, function, updates):
-        """FurlongFeedBatch and FurlongFeedMessage have the same layout."""
-        records = ctypes.create_string_buffer(b"".join(updates))
+    def call_publisher(self, function, joined_updates):
+        """FurlongFeedBatch and FurlongFeedMessage have the same layout. Returns the number of updates."""
+        records = ctypes.create_string_buffer(joined_updates)
+        update_count = len(joined_updates) // UPDATE_SIZE
         call = struct.pack("qQqqPN", self.session_start_ns, self.next_sequence, self.session_start_ns,
-                           time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), ctypes.addressof(records), len(updates))
+                           time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), ctypes.addressof(records), update_count)
         assert function(self.handle, call) == 0
+        return update_count
 
     def publish(self, *updates):
-        self.call_publisher(self.library.furlong_publisher_publish_feed_batch, updates)
-        self.next_sequence += len(updates)
+        self.publish_joined(b"".join(updates))
+
+    def publish_joined(self, joined_updates):
+        self.next_sequence += self.call_publisher(self.library.furlong_publisher_publish_feed_batch, joined_updates)
 
     def publish_heartbeat(self):
         self.publish()
@@ -90,7 +95,7 @@ class Publisher:
     def publish_feed_gap(self):
         """Skips one sequence, and publishes a message without updates."""
         self.next_sequence += 1
-        self.call_publisher(self.library.furlong_publisher_publish_feed_message, [])
+        self.call_publisher(self.library.furlong_publisher_publish_feed_message, b"")
         self.next_sequence += 1
 
     def get_sequence(self):

@@ -84,6 +84,22 @@ def test_batches_continue_each_partition_across_a_restart(cluster):
     assert all(set(np.diff(values)) == {1} for values in sequences.values())
 
 
+def test_batch_takes_the_whole_backlog_of_a_stale_partition(cluster):
+    with open_subscriber(cluster, replay_until_lapped=True, max_age_ns=20_000_000) as subscriber:
+        repeat_until(subscriber.read_batch, lambda: subscriber.get_status() is furlong.Status.LIVE)
+        time.sleep(0.5)
+        sizes = dict.fromkeys(range(4), 0)
+
+        def read_batch():
+            batch = subscriber.read_batch(max_count=1000)
+            if batch.updates.size and not batch.is_fresh():
+                partition = int(batch.updates["partition"][0])
+                sizes[partition] = max(sizes[partition], batch.updates.size)
+
+        # One turn of a partition has at most 256 updates.
+        repeat_until(read_batch, lambda: min(sizes.values()) > 500)
+
+
 def test_change_batches_have_each_instrument_once(cluster):
     partitions = set()
     with open_subscriber(cluster, conflate=True) as subscriber:

@@ -680,7 +680,7 @@ def test_updates_only_has_batches_but_no_state_after_an_update(publisher, tmp_pa
 
 def test_resume_position_is_the_last_row_of_a_batch_that_splits_an_event(publisher, subscriber):
     quote = make_quote(IBM_ID, 5, 6)
-    publisher.publish(*[quote[:5] + b"\0" + quote[6:]] * 3, quote)
+    publisher.publish(*[quote[:5] + b"\0" + quote[6:]] * 2000, quote)  # Only an open event is split.
     batch = subscriber.read_batch(TIMEOUT_NS, max_count=2)
     assert subscriber.get_resume_position() == (batch.epoch, batch.updates["sequence"][-1])
-    assert subscriber.get_sequence() == publisher.get_sequence() == batch.updates["sequence"][-1] + 2
+    assert len(batch.updates) == 2 and subscriber.get_sequence() > batch.updates["sequence"][-1]

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <span>
 #include <type_traits>
@@ -105,6 +106,7 @@ struct InvalidHandles {
 // none, except for the one event from open_event_sequence on, whose instruments are not fresh.
 struct PollBatch {
   static constexpr std::uint32_t kMaxUpdateCount = 64;  // Of one read.
+  static constexpr std::ptrdiff_t kMaxSpanSize = 64;
   static constexpr std::uint32_t kCapacity = 6 * kMaxUpdateCount;
   // A read goes up to this many records further, to the end of an event.
   static constexpr std::uint32_t kMaxEventSize = 1024;
@@ -129,10 +131,11 @@ struct PollBatch {
   std::uint8_t sharing_count = 1;  // The partitions that share the subscriber's thread, and so a poll's time.
   bool is_conflating = false;
   bool is_updates_only = false;
-  bool has_states = true;  // False with is_updates_only, from the first update after a snapshot.
+  bool has_states = true;  // With is_updates_only, only statuses are exact from the first update after a snapshot.
   bool is_real_time = true;
   bool is_polling = false;
   bool is_delivering_change = false;  // From a kChange step until its callback has ended.
+  bool takes_all_changes = false;     // Set in a change's callback: this poll's changes have no time limit.
   bool is_event_end_due = false;      // An event has ended, and on_event_end has not been called yet.
   Epoch epoch;
   std::uint64_t sequence = 0;
@@ -159,10 +162,25 @@ struct PollBatch {
     delivered_count = static_cast<std::uint32_t>(current_update - updates.data()) + 1;
     fresh_until_ns = deadline_rule.get_deadline(current_update->origin_time_ns);
     current_update = nullptr;
-    if (delivered_count <= visible_count) return;
-    std::uint32_t count = delivered_count;
+    if (delivered_count > visible_count) make_visible(find_event_end(delivered_count));
+  }
+  // The index after the last update of the event that includes updates[count - 1].
+  [[nodiscard]] std::uint32_t find_event_end(std::uint32_t count) const noexcept {
     while (count != update_count && !ends_event(updates[count - 1])) ++count;
-    make_visible(count);
+    return count;
+  }
+  // Lets a kUpdates step that is fresh reach the end of its last event. The step's first deadline, whose expiry is
+  // reported, then covers the added updates.
+  void extend_step_to_event_end() noexcept {
+    const std::uint32_t end_index = find_event_end(end_update_index);
+    if (end_index == end_update_index) [[likely]]
+      return;
+    const std::int64_t origin_time_ns = updates[delivered_count].origin_time_ns;
+    if (clock() <= deadline_rule.get_deadline(origin_time_ns) &&
+        std::all_of(updates.data() + end_update_index, updates.data() + end_index,
+                    [&](const PendingUpdate& pending) { return pending.origin_time_ns >= origin_time_ns; })) {
+      end_update_index = end_index;
+    }
   }
   void make_visible(std::uint32_t count) noexcept {
     visible_count = count;
@@ -200,8 +218,13 @@ struct PollBatch {
                        [](const PendingUpdate& pending) { return changes_required_fields(pending.update.kind); });
   }
   // The end of the whole events from `begin` on that have its validity, and in a backtest its time, and that change no
-  // validity. `begin` if there is no such event.
-  [[nodiscard]] PendingUpdate* find_uniform_end(PendingUpdate* begin, PendingUpdate* end) const noexcept {
+  // validity. `begin` if there is no such event. With is_uniform, every event qualifies.
+  [[nodiscard]] PendingUpdate* find_uniform_end(PendingUpdate* begin, PendingUpdate* end,
+                                                bool is_uniform) const noexcept {
+    if (is_uniform) {
+      while (end != begin && !end[-1].is_event_end) --end;
+      return end;
+    }
     PendingUpdate* uniform_end = begin;
     const bool is_invalid = invalid_handles.contains(begin->instrument.index);
     for (PendingUpdate* pending = begin; pending != end; ++pending) {
@@ -213,6 +236,23 @@ struct PollBatch {
       if (pending->is_event_end) uniform_end = pending + 1;
     }
     return uniform_end;
+  }
+  // Marks the next span of the updates from `begin` to step_end as delivered. Returns its end, and whether it can be
+  // fresh: it then ends an event, and all of its instruments are valid.
+  [[nodiscard]] std::pair<PendingUpdate*, bool> take_span(PendingUpdate* begin, PendingUpdate* step_end,
+                                                          bool is_uniform) noexcept {
+    PendingUpdate* const limit = begin + std::min(step_end - begin, kMaxSpanSize);
+    PendingUpdate* end = find_uniform_end(begin, limit, is_uniform);
+    if (end != begin) [[likely]] {
+      current_update = end - 1;
+      return {end, is_uniform || !is_invalid_after(end[-1])};
+    }
+    bool is_valid = true;
+    for (; end == begin || (end != limit && !end[-1].is_event_end); ++end) {
+      current_update = end;
+      if (!is_all_valid || has_open_event()) is_valid &= !is_invalid_after(*end);
+    }
+    return {end, is_valid && end[-1].is_event_end};
   }
 
  private:
@@ -231,9 +271,10 @@ struct PollBatch {
     if (is_updates_only) {
       has_states = false;
       for (const PendingUpdate& pending : delivered) {
-        // With the summaries, a later snapshot notices every volume that it has lost.
-        if (changes_required_fields(pending.update.kind) || pending.update.kind == UpdateKind::kTradeSummary)
-            [[unlikely]]
+        // With the summaries, a later snapshot notices every volume that it has lost. The sequence of an update of an
+        // open event keeps its instrument's status from being fresh.
+        if (changes_required_fields(pending.update.kind) || pending.update.kind == UpdateKind::kTradeSummary ||
+            is_in_open_event(pending.sequence)) [[unlikely]]
           apply_update(table[pending.instrument.index].state, pending.update, pending.sequence, gap_mark);
       }
       return;
