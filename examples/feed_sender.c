@@ -6,17 +6,22 @@
 #include <furlong/furlong.h>
 #include <poll.h>
 #include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <unistd.h>
 
-// Parses one price with at most four decimal places, and advances `text`.
+// Parses one positive price exactly, and advances `text`. It has at most nine digits on each side of the point.
 static bool parse_price(char** text, int64_t* price) {
-  const char* const start = *text;
-  const double value = strtod(start, text);
-  if (*text == start || !isspace((unsigned char)**text) || !(value > 0 && value < 1e9)) return false;
-  *price = ((int64_t)(value * 20000) + 1) / 2 * (FURLONG_PRICE_SCALE / 10000);
-  return true;
+  char* next = *text + strspn(*text, " \t");
+  *price = 0;
+  for (int count = 0; count < 9 && isdigit((unsigned char)*next); ++count)
+    *price = *price * 10 + (int64_t)(*next++ - '0') * FURLONG_PRICE_SCALE;
+  if (*next == '.') {
+    ++next;
+    for (int64_t unit = FURLONG_PRICE_SCALE / 10; unit != 0 && isdigit((unsigned char)*next); unit /= 10)
+      *price += (*next++ - '0') * unit;
+  }
+  *text = next;
+  return *price > 0 && isspace((unsigned char)*next);
 }
 
 static void send_update(FurlongFeedSender* sender, FurlongUpdate update, int64_t arrival_time_ns) {

@@ -42,6 +42,7 @@ LineSenderOptions select_lines(const Config& config, const std::string& address_
   }
   LineSenderOptions options = make_sender_options(config.feed, config.cluster);
   options.source_address = *address;
+  options.needs_clock_probes = config.cluster.feed_clock != FeedClock::kDeclared;
   if (!address_text.empty()) options.line_addresses.clear();
   return options;
 }
@@ -65,7 +66,7 @@ class PartitionSender {
         line_index_(line_index),
         cluster_(config.cluster),
         clock_(config.feed.session_file.value_or("/dev/shm/furlong-" + cluster_.stream + ".feed-session"),
-               cluster_.clock_drift_ppm / 2, get_wall_offset_ns),
+               cluster_.feed_clock, get_wall_offset_ns),
         refresh_cycle_ns_(options.sends_refreshes ? config.feed.refresh_cycle_ns.value_or(kDefaultRefreshCycleNs) : 0) {
     buffer_.reserve(2 * LineSender::get_batch_size());
     end_session();
@@ -86,7 +87,7 @@ class PartitionSender {
     if (session_start_ns_ == 0) [[unlikely]] {
       // An old first input must not date the session before that of a sender which has failed since.
       const std::int64_t start_ns = now_ns_ - time_ns_ > kMaxSessionStartAgeNs ? now_ns_ : time_ns_;
-      session_start_ns_ = clock_.start_session(start_ns, start_ns - time_ns_);
+      session_start_ns_ = clock_.start_session(start_ns);
       get_logger()->info("started a feed session: session_start_ns={}", session_start_ns_);
     }
     // Refreshes share the updates' system call.
@@ -144,7 +145,7 @@ class PartitionSender {
 
   void send_batch(std::span<const Update> updates) noexcept {
     const FeedBatch message{session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates};
-    lines_.send(line_index_, message, clock_.get_bound(), now_ns_);
+    lines_.send(line_index_, message, clock_.get_constant_offset_ns(), now_ns_);
     next_sequence_ += updates.size();
   }
 

@@ -61,7 +61,7 @@ def decode_extended_row(rows, control):
     return control & 127, values[2] >> 32 & 255, values[2] >> 40 & 255, values[3]
 
 
-def receive_bids(line):
+def receive_bids(line, price_unit=10**9):
     datagram = line.recv(2000)
     update_count, = struct.unpack_from("<I", datagram, HEADER_SIZE + 24)
     rows, layout, bids = datagram[UPDATES_OFFSET:], datagram[-24:], []
@@ -70,12 +70,12 @@ def receive_bids(line):
             decode_extended_row(rows, control) if control >> 7 else decode_compact_row(rows, control, layout))
         rows = rows[size:]
         if kind == QUOTE_KIND and not flags & REFRESH_FLAG:
-            bids.append(price // 10**9)
+            bids.append(price // price_unit)
     return bids
 
 
-def wait_for_bids(line):
-    while not (bids := receive_bids(line)):
+def wait_for_bids(line, price_unit=10**9):
+    while not (bids := receive_bids(line, price_unit)):
         pass
     return bids
 
@@ -96,6 +96,18 @@ def test_example_sender_sends_only_whole_and_current_lines(line, command, queued
         while 3 not in bids or select.select([line], [], [], 0)[0]:
             bids += receive_bids(line)
     assert bids == [1, 3]
+
+
+@pytest.mark.parametrize(
+    "text, expected_bid", [(b"1.08345", 1_083_450_000), (b"123456789.123456789", 123456789123456789)])
+def test_example_sender_rounds_no_price(line, command, text, expected_bid):
+    read_descriptor, write_descriptor = os.pipe()
+    with open(read_descriptor) as input_file:
+        os.write(write_descriptor, b"1 2\n")
+        with subprocess.Popen(command, stdin=input_file), open(write_descriptor, "wb", buffering=0) as output_file:
+            assert wait_for_bids(line) == [1]
+            output_file.write(b"1.0000000001 2\n%s %s\n" % (text, text))
+            assert wait_for_bids(line, price_unit=1) == [expected_bid]
 
 
 def test_example_sender_refuses_an_input_that_is_no_pipe(command):

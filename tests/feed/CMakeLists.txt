@@ -2,8 +2,8 @@ if(NOT FURLONG_BUILD_TESTS)
   return()
 endif()
 furlong_add_test(feed furlong::feed furlong_scenario_reader_library
-                 DETERMINISTIC_TESTS */CutAndJoin.* */Parser.* */RandomFeed.* */RecordingReplayTest.* BinaryFile.* Csv.*
-                                     LongRecording.* Recording.* RecordingRestart.*)
+                 DETERMINISTIC_TESTS */ClockProperty.* */CutAndJoin.* */Parser.* */RandomFeed.* */RecordingReplayTest.*
+                                     BinaryFile.* Csv.* LongRecording.* Recording.* RecordingRestart.*)
 target_link_options(feed_test PRIVATE LINKER:--wrap=fsync)
 target_compile_definitions(feed_test PRIVATE XXH_INLINE_ALL FURLONG_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "support/checking_feed_sink.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -168,7 +169,65 @@ TEST_F(ProbedFeedClock, ReplyAfterAStepForwardReplacesTheBound) {
   run_feed(kSecondNs, 30 * kMillisecondNs);
 }
 
+TEST_F(ProbedFeedClock, ClockThatStandsStillOrStepsBackHidesNoDelay) {
+  run_feed(kSecondNs, 0);
+  const std::int64_t stop_ns = sink_->now_ns;
+  const std::int64_t feed_time_ns = read_source_clock_ns(stop_ns);
+  for (int count = 0; count < 200; ++count) {
+    sink_->now_ns += 10 * kMillisecondNs;
+    source_lead_ns_ = -std::min(sink_->now_ns - stop_ns, kSecondNs);
+    answer_probe(kErrorNs);
+    static_cast<void>(
+        sink_->admission.admit_message({kSession, next_sequence_++, feed_time_ns, sink_->now_ns}, sink_->now_ns));
+    ASSERT_LE(sink_->get_origin_time_ns(), stop_ns);
+  }
+  run_feed(kSecondNs, 0);
+}
+
+TEST_F(ProbedFeedClock, RepeatedReplyAndOtherSessionsKeepTheBound) {
+  run_feed(60 * kSecondNs, 0);
+  answer_probe(kErrorNs, 50 * kSecondNs);
+  for (std::int64_t offset = 1; offset < 10; ++offset) answer_probe(kErrorNs, 0, kSession + offset);
+  EXPECT_LE(publish_message(0), 2 * kErrorNs);
+  next_sequence_ = 1;
+  answer_probe(kErrorNs, 0, kSession + 20);
+  answer_probe(kErrorNs, 0, kSession + 21);
+  EXPECT_LE(publish_message(0, kSession + 20), 2 * kErrorNs);
+}
+
 using DeclaredFeedClock = FeedClockFixture;
+
+TEST_F(DeclaredFeedClock, CommonStepBackHidesNoDelayOfEarlierMessages) {
+  start_publisher(FeedClock::kDeclared);
+  constexpr std::int64_t kDelayNs = 1020 * kMillisecondNs;
+  run_feed(kSecondNs, kDelayNs, 3 * kErrorNs);
+  sink_->wall_error_ns = -kSecondNs;
+  for (int count = 0; count < 100; ++count) ASSERT_GE(publish_message(kDelayNs), kDelayNs);
+  source_lead_ns_ = -kSecondNs;
+  sink_->now_ns += 10 * kMillisecondNs;
+  run_feed(kSecondNs, 0);
+}
+
+// A timely feed and a correction of the publisher's clock alone give the same input.
+TEST_F(DeclaredFeedClock, CommonStepBackOfAnHourHidesNoDelayOfAnHour) {
+  start_publisher(FeedClock::kDeclared);
+  sink_->now_ns += 2 * kHourNs;
+  ASSERT_GE(publish_message(kHourNs), kHourNs);
+  sink_->wall_error_ns = -kHourNs;
+  const std::int64_t age_ns = publish_message(kHourNs);
+  test_support::expect_failure("clock-bound-applied-to-the-past", [&] { EXPECT_GE(age_ns, kHourNs); });
+}
+
+TEST_F(DeclaredFeedClock, FeedTimeThatWasAheadIsNotFreshOnceTheWallClockReachesIt) {
+  start_publisher(FeedClock::kDeclared);
+  const std::int64_t feed_time_ns = read_source_clock_ns(sink_->now_ns) + 50 * kMillisecondNs;
+  for (int count = 0; count < 10; ++count, sink_->now_ns += 10 * kMillisecondNs) {
+    static_cast<void>(
+        sink_->admission.admit_message({kSession, next_sequence_++, feed_time_ns, sink_->now_ns}, sink_->now_ns));
+    ASSERT_GT(sink_->now_ns - sink_->get_origin_time_ns(), kHourNs);
+  }
+  run_feed(kSecondNs, 0);
+}
 
 TEST_F(DeclaredFeedClock, StepOfTheWallClockMakesNothingFreshAndNeedsNoOperator) {
   start_publisher(FeedClock::kDeclared);

@@ -41,6 +41,17 @@ class LiveFormat : public testing::TestWithParam<bool> {
   TraceBlock block = generate_trace({.instrument_count = 2, .update_count = 8});
 };
 
+TEST_P(LiveFormat, DeclaredClockRefusesFeedTimesThatAreNotOfTheWallClock) {
+  FeedDecoder declared_decoder(options, FeedClock::kDeclared);
+  const FeedBatch heartbeat{kStartNs, 1, kStartNs};
+  EXPECT_EQ(declared_decoder.decode_datagram(encode_message(heartbeat), datagram), FeedDropReason::kNone);
+  FeedEncoder probed_encoder(options, 1472, true, true);
+  FeedBatch message = heartbeat;
+  const std::span<const std::byte> bytes = probed_encoder.encode_batch(message).bytes;
+  EXPECT_EQ(declared_decoder.decode_datagram(bytes, datagram), FeedDropReason::kClock);
+  EXPECT_EQ(get_drop_reason(bytes), FeedDropReason::kNone);
+}
+
 TEST_P(LiveFormat, HasTheDocumentedLayout) {
   const std::array updates{make_trade(9, 1, {2, 3})};
   const Bytes bytes = encode_records({kStartNs, 8, kStartNs + 3, 0, updates});

@@ -72,7 +72,7 @@ void SenderClockProber::run_thread(const std::stop_token& stop_token) noexcept {
       if (send_probes() && ++unanswered_count == kMaxUnansweredCount) {
         get_logger()->error(
             "the feed's sender does not answer clock probes, so no message has a known age; if it runs, let it receive "
-            "and answer them, or set feed.max_clock_error");
+            "and answer them, or set feed.max_clock_error for both it and the publishers");
       }
     }
     receive_replies(samples);
@@ -117,11 +117,11 @@ void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples)
     const std::optional<ClockMessage> reply =
         codec_.decode_message(std::span(datagram).first(static_cast<std::size_t>(size)), MessageType::kClockReply);
     if (!reply || reply->nonce != nonce_ || reply->source_time_ns == 0 || reply->session_start_ns <= 0) continue;
-    const SourceClockSample sample{reply->session_start_ns, reply->probe_time_ns, reply->source_time_ns};
+    const SourceClockSample sample = make_clock_sample(*reply);
     const auto other = std::ranges::find(samples, sample.session_start_ns, &SourceClockSample::session_start_ns);
     if (other == samples.end()) {
       if (samples.size() < kMaxSessionCount) samples.push_back(sample);
-    } else if (sample.probe_time_ns - sample.source_time_ns > other->probe_time_ns - other->source_time_ns) {
+    } else if (sample.get_offset_ns() > other->get_offset_ns()) {
       *other = sample;
     }
   }

@@ -4,11 +4,13 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "furlong/clock.hpp"
 #include "os/mapping.hpp"
 #include "protocol/sequencer/source_clock.hpp"
 #include "transport/transport.hpp"
@@ -25,6 +27,12 @@ struct ClockMessage {
   std::int64_t session_start_ns = 0;
   std::int64_t source_time_ns = 0;
 };
+
+// A sender's clock may tick in any fraction of a second, of which each of its values is then a multiple.
+[[nodiscard]] inline SourceClockSample make_clock_sample(const ClockMessage& reply) noexcept {
+  return {reply.session_start_ns, reply.probe_time_ns, reply.source_time_ns,
+          std::gcd(reply.source_time_ns, kSecondNs) - 1};
+}
 
 class ClockCodec {
  public:

@@ -14,7 +14,7 @@ LineRacer::LineRacer(ClusterConfig config, std::vector<std::uint32_t> sender_add
     : config_(std::move(config)),
       sender_addresses_(std::move(sender_addresses)),
       writer_(writer),
-      decoder_({config_.get_wire_name(), config_.feed_keys}) {
+      decoder_({config_.get_wire_name(), config_.feed_keys}, config_.feed_clock) {
   for (const std::shared_ptr<UdpSocket>& socket : sockets) {
     Line& line = lines_.emplace_back();
     line.socket = socket;

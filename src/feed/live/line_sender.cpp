@@ -50,7 +50,8 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
 
 LineSender::LineSender(const LineSenderOptions& options)
     : keys_(options.keys),
-      encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu), options.retained_bytes != 0),
+      encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu), options.retained_bytes != 0,
+               options.needs_clock_probes),
       clock_codec_({options.stream, keys_}),
       destinations_(options.destinations) {
   if (destinations_.empty()) throw std::invalid_argument("the feed has no destination");

@@ -30,6 +30,7 @@ struct LineSenderOptions {
   std::shared_ptr<KeyStore> keys;                                  // Null: datagrams have no tag.
   // For repairs: 1.3 s of 10M updates/s. It is at least the MTU, or 0 for a sender that offers none.
   std::size_t retained_bytes = 128U << 20U;
+  bool needs_clock_probes = false;  // Its feed times are not of the wall clock.
 };
 
 // Both lines of `feed`, each from the sender address of its interface, or else from the first one.

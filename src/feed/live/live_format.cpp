@@ -5,7 +5,6 @@
 
 #include "core/enum_name.hpp"
 #include "feed/trace.hpp"
-#include "protocol/cluster_config.hpp"
 #include "segment/feed_order.hpp"
 
 namespace furlong {
@@ -13,13 +12,15 @@ namespace {
 
 constexpr std::array<char, 4> kEarlierFormatMagic{'F', 'U', 'R', 'F'};
 
-FeedDropReason check_header(const FeedDatagramHeader& header) noexcept {
+FeedDropReason check_header(const FeedDatagramHeader& header, FeedClock feed_clock) noexcept {
   if (header.header.type != MessageType::kFeedFrame && header.header.type != MessageType::kFeedRecords)
     return FeedDropReason::kUnsupported;
   if (header.update_count > kMaxFrameUpdateCount || header.first_sequence == 0 ||
       header.first_sequence >= kMaxFeedSequence - header.update_count) {
     return FeedDropReason::kMalformed;
   }
+  if (feed_clock == FeedClock::kDeclared && (header.header.flags & kNeedsClockProbesFlag) != 0)
+    return FeedDropReason::kClock;
   const std::int64_t min_time_ns = header.is_backlog != 0 ? kMinFeedTimeNs : header.session_start_ns;
   const bool has_valid_times = header.session_start_ns >= kMinFeedTimeNs && header.feed_time_ns >= min_time_ns &&
                                std::max(header.session_start_ns, header.feed_time_ns) < kMaxFeedTimeNs;
@@ -36,12 +37,15 @@ std::string_view describe_reason(FeedDropReason reason) noexcept {
                "it is not authenticated by the feed's key; give the sender and the publishers the same key, or none",
                "it has a message type or a required flag that this release does not know",
                "its session start is not a past time in nanoseconds since 1970, or its feed time is before that",
+               "its sender started without feed.max_clock_error; give it the publishers' file, and restart it",
                "its source address is not in feed.sender_addresses"});
 }
 
-FeedEncoder::FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair)
+FeedEncoder::FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair,
+                         bool needs_clock_probes)
     : datagram_size_(max_datagram_size),
-      flags_(offers_repair ? kOffersRepairFlag : 0),
+      flags_(static_cast<std::uint16_t>((offers_repair ? kOffersRepairFlag : 0) |
+                                        (needs_clock_probes ? kNeedsClockProbesFlag : 0))),
       buffer_(get_max_datagram_count(datagram_size_) * datagram_size_),
       envelope_writer_(options) {}
 
@@ -67,8 +71,8 @@ DatagramBatch FeedEncoder::encode_batch(FeedBatch& message) noexcept {
   return {std::span(buffer_).first(size), datagram_size_};
 }
 
-FeedDecoder::FeedDecoder(const EnvelopeOptions& options)
-    : envelope_reader_(options), updates_(kMaxFrameUpdateCount + kFrameSlackCount) {}
+FeedDecoder::FeedDecoder(const EnvelopeOptions& options, FeedClock feed_clock)
+    : feed_clock_(feed_clock), envelope_reader_(options), updates_(kMaxFrameUpdateCount + kFrameSlackCount) {}
 
 FeedDropReason FeedDecoder::decode_datagram(std::span<const std::byte> bytes, FeedBatch& datagram) noexcept {
   FeedDropReason reason = decode_header(bytes, datagram);
@@ -83,7 +87,7 @@ FeedDropReason FeedDecoder::decode_header(std::span<const std::byte> bytes, Feed
     return has_earlier_format ? FeedDropReason::kVersion : verify_datagram(bytes);
   }
   const auto header = read_fixed_part<FeedDatagramHeader>(bytes);
-  if (const FeedDropReason reason = check_header(header); reason != FeedDropReason::kNone) [[unlikely]] {
+  if (const FeedDropReason reason = check_header(header, feed_clock_); reason != FeedDropReason::kNone) [[unlikely]] {
     const FeedDropReason envelope_reason = verify_datagram(bytes);
     return envelope_reason != FeedDropReason::kNone ? envelope_reason : reason;
   }

@@ -8,6 +8,7 @@
 
 #include "furlong/clock.hpp"
 #include "furlong/feed_message.hpp"
+#include "protocol/cluster_config.hpp"
 #include "transport/transport.hpp"
 #include "wire/envelope.hpp"
 #include "wire/packed_frame.hpp"
@@ -18,6 +19,8 @@ namespace furlong {
 inline constexpr std::int64_t kMinFeedTimeNs = 946'684'800 * kSecondNs;  // The year 2000.
 
 inline constexpr std::uint16_t kOffersRepairFlag = 1;  // In the envelope: the sender answers repair requests.
+// In the envelope: the feed times are not of the sender's wall clock, so feed.max_clock_error does not bound them.
+inline constexpr std::uint16_t kNeedsClockProbesFlag = 2;
 
 // The payload is update_count updates: a packed frame in kFeedFrame, and Update structs in kFeedRecords.
 struct FeedDatagramHeader {
@@ -40,6 +43,7 @@ enum class FeedDropReason : std::uint8_t {
   kUnauthenticated,
   kUnsupported,
   kSessionStart,
+  kClock,
   kSender
 };
 
@@ -54,7 +58,8 @@ enum class FeedDropReason : std::uint8_t {
 class FeedEncoder {
  public:
   // Throws what the KeyStore throws.
-  FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair = false);
+  FeedEncoder(const EnvelopeOptions& options, std::size_t max_datagram_size, bool offers_repair = false,
+              bool needs_clock_probes = false);
 
   // Encodes as many updates as one send call carries, or a heartbeat, and removes them from `message`. The result is
   // valid until the next call.
@@ -72,7 +77,7 @@ class FeedEncoder {
 class FeedDecoder {
  public:
   // Throws what the KeyStore throws.
-  explicit FeedDecoder(const EnvelopeOptions& options);
+  explicit FeedDecoder(const EnvelopeOptions& options, FeedClock feed_clock = FeedClock::kProbed);
 
   // With kNone it sets `datagram`, whose arrival time is 0, and whose updates are valid until the next decode_updates.
   [[nodiscard]] FeedDropReason decode_datagram(std::span<const std::byte> bytes, FeedBatch& datagram) noexcept;
@@ -84,6 +89,7 @@ class FeedDecoder {
   [[nodiscard]] FeedDropReason decode_updates(std::span<const std::byte> bytes) noexcept;
 
  private:
+  FeedClock feed_clock_;
   EnvelopeReader envelope_reader_;
   FrameDecoder frame_decoder_;
   std::vector<Update> updates_;

@@ -1,56 +1,39 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
-#include "os/mapping.hpp"
+#include "protocol/cluster_config.hpp"
 
 namespace furlong {
 
-struct FeedClockBound {
-  std::int64_t last_feed_time_ns = 0;
-  std::int64_t offset_ns = 0;
-
-  // No feed time of an input up to time_ns is later. Unlike get_feed_time_ns, it leaves earlier inputs their times.
-  [[nodiscard]] std::int64_t get_upper_bound_ns(std::int64_t time_ns) const noexcept {
-    return std::max(last_feed_time_ns, time_ns + offset_ns);
-  }
-};
-
-// Stamps a sender's session starts and feed times. Neither follows a step back of the wall clock, and a session's feed
-// times follow no step at all. Every other time parameter is on get_time_ns().
+// Stamps a sender's session starts and feed times. Neither ever decreases. Every other time parameter is on
+// get_time_ns().
+//
+// Invariant: a feed time is read from the clock that the publishers bound. With FeedClock::kDeclared that is the wall
+// clock. Otherwise it is get_time_ns() plus an offset that is constant within a session.
 class SessionClock {
  public:
-  // The file at `path` carries the last session start and feed time to the next process. If it is unusable, that is
-  // only logged.
-  SessionClock(std::string path, std::int64_t max_slew_ppm, std::function<std::int64_t()> get_wall_offset_ns);
+  // The file at `path` carries the last session start to the next process. If it is unusable, that is only logged.
+  SessionClock(std::string path, FeedClock feed_clock, std::function<std::int64_t()> get_wall_offset_ns);
 
-  // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later. Feed times may precede
-  // that by backlog_ns.
-  [[nodiscard]] std::int64_t start_session(std::int64_t time_ns, std::int64_t backlog_ns = 0);
-  // It never decreases within a session.
+  // Returns the wall clock at time_ns, or the previous session start plus 1 if that is later.
+  [[nodiscard]] std::int64_t start_session(std::int64_t time_ns);
+  // time_ns is not in the future. The result can precede the session start.
   [[nodiscard]] std::int64_t get_feed_time_ns(std::int64_t time_ns) noexcept;
-  [[nodiscard]] FeedClockBound get_bound() const noexcept { return {state_.feed_time_ns, state_.offset_ns}; }
+  // The session's clock minus get_time_ns(), for replies to probes. Empty for the wall clock, which no probe can bound.
+  [[nodiscard]] std::optional<std::int64_t> get_constant_offset_ns() const noexcept { return constant_offset_ns_; }
 
  private:
-  struct State {
-    std::int64_t session_start_ns = 0;
-    std::int64_t offset_ns = 0;  // The feed time minus get_time_ns().
-    std::int64_t feed_time_ns = 0;
-  };
-
-  void adjust_offset(std::int64_t time_ns) noexcept;
-  bool store_state() noexcept;
-
   std::string path_;
-  std::int64_t max_slew_ppm_;
+  FeedClock feed_clock_;
   std::function<std::int64_t()> get_wall_offset_ns_;
-  State state_;
-  std::int64_t adjustment_time_ns_ = 0;
-  std::int64_t wall_step_ns_ = 0;  // The sum of the wall clock's steps that this session does not follow.
-  FileDescriptor file_;
+  std::int64_t session_start_ns_ = 0;
+  std::optional<std::int64_t> constant_offset_ns_;
+  std::int64_t feed_time_ns_ = 0;
+  bool is_step_logged_ = false;
 };
 
 }  // namespace furlong

@@ -26,8 +26,6 @@ constexpr std::int64_t kMaxSpareTimeNs = 100 * kMicrosecondNs;
 constexpr std::int64_t kMaxSendDurationNs = 50 * kMicrosecondNs;  // A longer one was probably preempted.
 constexpr std::int64_t kMaxQueueDelayNs = 100 * kMicrosecondNs;   // The caller then sends, if the thread does not.
 constexpr std::int64_t kPollDurationNs = 50 * kMicrosecondNs;     // After its last send, before the thread blocks.
-// A call adjusts the clock by the drift since the previous one, which a reply in between would not have allowed for.
-constexpr std::int64_t kMaxClockAgeNs = 100 * kMillisecondNs;
 constexpr std::int64_t kMinLingerNs = 20 * kMillisecondNs;
 constexpr std::int64_t kMaxLingerNs = kSecondNs;
 
@@ -164,17 +162,17 @@ void ThreadedLineSender::start_thread() {
   thread_ = std::make_unique<std::jthread>([this](const std::stop_token& stop_token) { run_thread(stop_token); });
 }
 
-void ThreadedLineSender::send(std::size_t partition_index, const FeedBatch& message, const FeedClockBound& clock_bound,
-                              std::int64_t now_ns) noexcept {
+void ThreadedLineSender::send(std::size_t partition_index, const FeedBatch& message,
+                              std::optional<std::int64_t> clock_offset_ns, std::int64_t now_ns) noexcept {
   calling_thread_.store(std::this_thread::get_id(), std::memory_order_relaxed);
   std::atomic_signal_fence(std::memory_order_seq_cst);  // Both order the mutexes for is_call_interrupted.
-  send_or_queue(*partitions_[partition_index], message, clock_bound, now_ns);
+  send_or_queue(*partitions_[partition_index], message, clock_offset_ns, now_ns);
   std::atomic_signal_fence(std::memory_order_seq_cst);
   calling_thread_.store({}, std::memory_order_relaxed);
 }
 
 void ThreadedLineSender::send_or_queue(Partition& partition, const FeedBatch& message,
-                                       const FeedClockBound& clock_bound, std::int64_t now_ns) noexcept {
+                                       std::optional<std::int64_t> clock_offset_ns, std::int64_t now_ns) noexcept {
   if (std::exchange(needs_thread_, false)) [[unlikely]] {
     try {
       start_thread();
@@ -182,7 +180,7 @@ void ThreadedLineSender::send_or_queue(Partition& partition, const FeedBatch& me
       get_logger()->warn("this child process sends within its calls only: {}", error.what());
     }
   }
-  const FeedClockState clock{message.session_start_ns, clock_bound, now_ns};
+  const FeedClockState clock{message.session_start_ns, clock_offset_ns, now_ns};
   spare_time_ns_ = std::clamp(spare_time_ns_ + std::max<std::int64_t>(now_ns - call_end_ns_, 0) - send_duration_ns_,
                               -kMaxSpareTimeNs, kMaxSpareTimeNs);
   call_end_ns_ = now_ns;
@@ -252,8 +250,7 @@ void ThreadedLineSender::send_message(Partition& partition, const FeedBatch& mes
 void ThreadedLineSender::answer_requests(Partition& partition) noexcept {
   const FeedClockState& clock = partition.clock;
   std::function<std::int64_t()> get_source_time_ns;
-  if (get_time_ns() - clock.call_time_ns < kMaxClockAgeNs)
-    get_source_time_ns = [&clock] { return clock.bound.get_upper_bound_ns(get_time_ns()); };
+  if (clock.offset_ns) get_source_time_ns = [offset_ns = *clock.offset_ns] { return get_time_ns() + offset_ns; };
   partition.lines.answer_requests(clock.session_start_ns, get_source_time_ns);
 }
 

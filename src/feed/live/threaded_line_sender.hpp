@@ -7,12 +7,12 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <thread>
 #include <vector>
 
 #include "feed/live/line_sender.hpp"
-#include "feed/live/session_clock.hpp"
 #include "os/mapping.hpp"
 
 namespace furlong {
@@ -32,8 +32,9 @@ class ThreadedLineSender {
   // After recent updates, it first answers repair requests until they cease, for 20 ms to 1 s.
   ~ThreadedLineSender();
 
-  // One thread calls it. Joined messages have the feed time of the first.
-  void send(std::size_t partition_index, const FeedBatch& message, const FeedClockBound& clock_bound,
+  // One thread calls it. Joined messages have the feed time of the first. A clock probe's reply has get_time_ns() plus
+  // clock_offset_ns. Without that, there is no reply.
+  void send(std::size_t partition_index, const FeedBatch& message, std::optional<std::int64_t> clock_offset_ns,
             std::int64_t now_ns) noexcept;
 
   // True in a signal handler that has interrupted send. The mutexes may then be locked by the calling thread.
@@ -47,7 +48,7 @@ class ThreadedLineSender {
 
   struct FeedClockState {
     std::int64_t session_start_ns = 0;
-    FeedClockBound bound;
+    std::optional<std::int64_t> offset_ns;
     std::int64_t call_time_ns = 0;
   };
 
@@ -74,7 +75,7 @@ class ThreadedLineSender {
   void wait_for_queue(std::int64_t deadline_ns) const noexcept;
   void wait_for_event(bool has_repairs) noexcept;
 
-  void send_or_queue(Partition& partition, const FeedBatch& message, const FeedClockBound& clock_bound,
+  void send_or_queue(Partition& partition, const FeedBatch& message, std::optional<std::int64_t> clock_offset_ns,
                      std::int64_t now_ns) noexcept;
   // False if the caller must send the queue and the message itself.
   [[nodiscard]] bool queue_message(Partition& partition, const FeedBatch& message,

@@ -33,7 +33,7 @@ std::vector<SocketOptions> make_line_options(const FeedConfig& feed, const HostC
 
 UdpSource::UdpSource(const FeedConfig& config, const ClusterConfig& cluster, const HostConfig& host, Counters* counters,
                      std::size_t hold_capacity)
-    : decoder_({cluster.get_wire_name(), cluster.feed_keys}),
+    : decoder_({cluster.get_wire_name(), cluster.feed_keys}, cluster.feed_clock),
       sender_addresses_(config.sender_addresses),
       counters_(counters),
       max_deferral_ns_(cluster.max_age_ns / 4),
