@@ -3,7 +3,7 @@ cmake_minimum_required(VERSION 3.22)
 project(furlong_examples LANGUAGES C CXX)
 
 if(NOT TARGET furlong::client)
-  find_package(furlong 0.4 REQUIRED COMPONENTS client c OPTIONAL_COMPONENTS publisher)
+  find_package(furlong 0.5 REQUIRED COMPONENTS client c OPTIONAL_COMPONENTS publisher)
 endif()
 
 add_executable(strategy strategy.cpp)

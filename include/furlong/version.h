@@ -2,7 +2,7 @@
 #define FURLONG_VERSION_H
 
 // The release of these headers. The build reads it from this line.
-#define FURLONG_VERSION "0.4.0"
+#define FURLONG_VERSION "0.5.0"
 
 #ifdef __cplusplus
 extern "C" {

@@ -4,7 +4,7 @@
 `open-connectors/refused_reload_changes_cluster_key.py`.
 
 **Symptom.** After a file that the receivers refused, the supervisors stopped a stream's only publisher, and the exporter lost the stream. A bad key file of the feed was refused after the cluster's key had changed.
-A receiver also removed streams by a file that it refused.
+A receiver also removed streams by a file that it refused, and a later independent test found that the supervisors applied a refused change of the partitions.
 
 **Cause.** `furlong up`, the units' supervisors, `StreamPool`, `HostListReloader` and the exporter each had their own rules, and some applied a part before they judged the rest.
 
@@ -13,4 +13,5 @@ The exporter follows the file that its daemon has applied. A change of a `key_fi
 
 **Cost.** One stream's bad change delays the good changes of the others. A process that restarts reads the file as it is, even if a reload has refused it.
 
-**Test.** `test_change_of_a_streams_publisher_is_refused_by_every_process`, `test_bad_key_file_of_the_feed_keeps_the_clusters_key`. Both fail without the fix.
+**Test.** `test_change_of_a_streams_publisher_is_refused_by_every_process`, `test_bad_key_file_of_the_feed_keeps_the_clusters_key`. Both fail without the fix, as does
+`test_change_of_the_partitions_starts_and_stops_no_publisher`.

@@ -13,7 +13,7 @@
 // Reads the structs whose size the caller states, because it may be built for an earlier or a later release.
 namespace furlong::c_api {
 
-// What a size of 0 stands for. A release after 0.4 that adds a field must replace these by that field's offset.
+// What a size of 0 stands for. A release after 0.5 that adds a field must replace these by that field's offset.
 inline constexpr std::size_t kDefaultOptionsSize = sizeof(FurlongSubscriberOptions);
 inline constexpr std::size_t kDefaultHandlerSize = sizeof(FurlongHandler);
 
@@ -33,7 +33,7 @@ template <typename Struct>
 // Returns this release's form of `options`, with handler_size set. Throws std::invalid_argument.
 [[nodiscard]] inline FurlongSubscriberOptions read_options(const FurlongSubscriberOptions* options) {
   if (options == nullptr) throw std::invalid_argument("options is NULL");
-  // No address is this low, so a struct of release 0.3, which starts with `stream`, is always refused.
+  // No address is this low, so a struct of release 0.4, which starts with `stream`, is always refused.
   constexpr std::size_t kMaxSize = 2048;
   const auto is_valid_size = [](std::size_t size) { return size <= kMaxSize && size % sizeof(void*) == 0; };
   const std::size_t struct_size = options->struct_size != 0 ? options->struct_size : kDefaultOptionsSize;
@@ -43,7 +43,7 @@ template <typename Struct>
   if (!is_valid_size(struct_size) || !is_valid_size(handler_size) ||
       struct_size <= offsetof(FurlongSubscriberOptions, stream)) {
     throw std::invalid_argument("the options must start with their size and that of the handler" + sizes +
-                                "; in a binding for release 0.3, add struct_size and handler_size before `stream`");
+                                "; in a binding for release 0.4, put struct_size and handler_size before `stream`");
   }
   FurlongSubscriberOptions result{};
   if (!copy_struct(options, struct_size, result))

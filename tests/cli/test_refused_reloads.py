@@ -102,3 +102,12 @@ def test_restarted_receiver_deletes_a_removed_streams_segment_after_its_last_rea
     reader.terminate()
     paths = [venues.directory / "gamma" / f"furlong-iex.{suffix}" for suffix in ("segment", "removed")]
     wait_until(lambda: not any(path.exists() for path in paths), "the segment and its mark are deleted")
+
+
+def test_change_of_the_partitions_starts_and_stops_no_publisher(venues):
+    supervisor = start_daemon(venues, "publisher", "alpha", "--supervise")
+    wait_for_output(supervisor, "running: stream=iex")
+    venues.edit_config("number = 3\n", "number = 3\npartitions = 2\n")
+    supervisor.send_signal(signal.SIGHUP)
+    venues.wait_for_counter("alpha", "publisher", "iex", "has_reload_failed", 1)
+    assert "iex+0" not in supervisor.log_path.read_text()

@@ -127,7 +127,7 @@ def test_find_package_serves_a_project_without_cpp(prefix, examples, tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.22)
         project(consumer C)
-        find_package(furlong 0.4 REQUIRED COMPONENTS c)
+        find_package(furlong 0.5 REQUIRED COMPONENTS c)
         add_executable(reader {prefix}/share/doc/furlong/examples/reader.c)
         target_link_libraries(reader PRIVATE furlong::c)
         """)

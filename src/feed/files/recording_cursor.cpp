@@ -89,7 +89,7 @@ RecordingCursor::RecordingCursor(std::string path, const std::string& stream, co
   content_ = part->get_content();
   if (content_.stream_checksum != RecordedContent::describe_stream(stream).stream_checksum) {
     throw std::runtime_error(
-        fmt::format("{}: it is not a recording of stream={} by release 0.4 or later. With partitions, open a "
+        fmt::format("{}: it is not a recording of stream={} by release 0.5 or later. With partitions, open a "
                     "subscriber and a recording for each, as in {}+0",
                     part_path, stream, stream.substr(0, stream.find('+'))));
   }
