@@ -1,9 +1,8 @@
 """A program that exits while the publishing library's threads run."""
 
-import subprocess
-
 import pytest
 
+from support.linked_handler import compile_handler
 from support.loopback_cluster import TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.usefixtures("declared_feed_clock")
@@ -36,10 +35,7 @@ int main(int, char** argv) {
 
 
 def test_global_publisher_logs_and_reloads_during_exit(cluster, source_directory, build_directory, tmp_path):
-    library_directory, program = build_directory / "src/c_api", tmp_path / "feed_handler"
-    compile_command = ["c++", "-std=c++20", f"-I{source_directory}/include", "-xc++", "-", "-o", program]
-    link_options = [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}", "-lfurlong_publisher"]
-    subprocess.run([*compile_command, *link_options], input=HANDLER_SOURCE, text=True, check=True)
+    program = compile_handler(HANDLER_SOURCE, source_directory, build_directory, tmp_path)
     cluster.remove_standby()
     # The allocator then overwrites what exit has freed.
     environment = {"MALLOC_PERTURB_": "165", "GLIBC_TUNABLES": "glibc.malloc.tcache_count=0"}

@@ -2,11 +2,11 @@
 
 import os
 import signal
-import subprocess
 import time
 
 import pytest
 
+from support.linked_handler import compile_handler
 from support.loopback_cluster import TIMEOUT_SECONDS, is_process_running, wait_for_output, wait_until
 
 pytestmark = pytest.mark.usefixtures("declared_feed_clock")
@@ -32,11 +32,8 @@ int main(int, char** argv) {
 
 
 def test_reload_adds_a_host_and_the_log_avoids_standard_output(cluster, source_directory, build_directory, tmp_path):
-    library_directory = build_directory / "src/c_api"
-    program, output_path = tmp_path / "feed_handler", tmp_path / "output"
-    compile_command = ["c++", "-std=c++20", f"-I{source_directory}/include", "-xc++", "-", "-o", program]
-    link_options = [f"-L{library_directory}", f"-Wl,-rpath,{library_directory}", "-lfurlong_publisher"]
-    subprocess.run([*compile_command, *link_options], input=FEED_HANDLER_SOURCE, text=True, check=True)
+    program = compile_handler(FEED_HANDLER_SOURCE, source_directory, build_directory, tmp_path)
+    output_path = tmp_path / "output"
     cluster.remove_standby()
     cluster.edit_config("[network]\n", '[network]\ntransport = "unicast"\n')
     feed_handler = cluster.start_program([program, cluster.config_path, output_path])
