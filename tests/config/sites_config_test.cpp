@@ -59,6 +59,14 @@ TEST(SitesConfig, EachSiteHasItsOwnHostsTransportAndMaxAge) {
   EXPECT_TRUE(remote.is_relayed && remote.may_join(0xCB00'7105));
 }
 
+TEST(SitesConfig, OnlyASiteWithTheMirrorGroupHasMirrorThreads) {
+  const ClusterConfig cluster = parse_edited("[network]", "[network]\nmirror_group = \"239.255.70.3\"");
+  for (const HostConfig& host : cluster.hosts) {
+    const ClusterConfig view = make_view(cluster, host, get_writer_view(cluster, host));
+    EXPECT_EQ(find_host(view, host.name).has_mirror_thread, host.site == "a") << host.name;
+  }
+}
+
 TEST(SitesConfig, RemoteSitesDoNotSeeEachOtherOnTheLink) {
   EXPECT_THAT(list_names(make_host_view("a1", HostView::kLinkServer)), ElementsAre("a1", "b1", "b2", "c1"));
   EXPECT_THAT(list_names(make_host_view("b1", HostView::kLinkServer)), ElementsAre("b1", "b2"));

@@ -78,6 +78,7 @@ ClusterConfig make_view(const ClusterConfig& cluster, const HostConfig& own_host
     config.reorder_window_updates = std::max(cluster.reorder_window_updates, own_host.ring_slots);
   }
   ListedHosts selected = select_hosts({cluster.hosts, cluster.subnets}, view, own_host);
+  for (HostConfig& host : selected.hosts) host.has_mirror_thread &= config.mirror_group != 0;
   config.subnets = std::move(selected.subnets);
   config.set_hosts(std::move(selected.hosts));
   return config;
