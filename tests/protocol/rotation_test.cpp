@@ -346,11 +346,27 @@ TEST_F(MembershipTest, FaultOfAllPathsLeavesAtLeastHalfOfTheHosts) {
   EXPECT_EQ(get_members().size(), kHostCount - 2);
 }
 
-TEST_F(MembershipTest, SendsDirectlyWhileFewerThanFourHostsAnswer) {
+TEST_F(MembershipTest, SendsDirectlyWhileFewerThanTwoHostsAnswer) {
+  run_for(200 * kMillisecondNs, [](std::uint32_t index) { return index < 3 ? answer_at_once(index) : kLost; });
+  EXPECT_THAT(get_members(), IsEmpty());
+  run_for(kSecondNs, [](std::uint32_t index) { return index < 4 ? answer_at_once(index) : kLost; });
+  EXPECT_THAT(get_members(), ElementsAre(2, 3));
+}
+
+TEST_F(MembershipTest, SendsDirectlyToFourDestinationsWhileFewerThanFourHostsAnswer) {
+  config.hosts.resize(6);
+  config.hosts[1].is_removed = true;
+  rotation.reset(now_ns);
   run_for(200 * kMillisecondNs, [](std::uint32_t index) { return index < 5 ? answer_at_once(index) : kLost; });
   EXPECT_THAT(get_members(), IsEmpty());
-  run_for(kSecondNs, [](std::uint32_t index) { return index < 6 ? answer_at_once(index) : kLost; });
+  run_for(kSecondNs, answer_at_once);
   EXPECT_THAT(get_members(), ElementsAre(2, 3, 4, 5));
+}
+
+TEST_F(MembershipTest, SilenceOfAllHostsKeepsTheRotation) {
+  run_for(100 * kMillisecondNs, answer_at_once);
+  EXPECT_GE(run_for(5 * kSecondNs, [](std::uint32_t) { return kLost; }), 6);
+  EXPECT_GE(run_for(kSecondNs, answer_at_once), 6);
 }
 
 TEST_F(MembershipTest, SuddenCommonDelayDoesNotTurnALargeClusterToDirectSends) {

@@ -14,8 +14,9 @@ class ShardReceiver {
       : context_(context), reader_(context.config), assembler_(context.config) {}
 
   [[nodiscard]] bool has_fragments(const DatagramBatch& batch, const Endpoint& source) const noexcept {
-    if (context_.config.is_link()) return get_message_type(batch.bytes) == MessageType::kFragment;
-    return source == context_.config.get_endpoint(source.address, Port::kRelay);
+    // The link's fragments and the direct probes come from a sender's own port.
+    if (get_message_type(batch.bytes) == MessageType::kFragment) return true;
+    return !context_.config.is_link() && source == context_.config.get_endpoint(source.address, Port::kRelay);
   }
 
   [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }

@@ -52,6 +52,8 @@ void ShardSender::start_epoch(const Epoch& epoch, std::int64_t now_ns) noexcept 
 void ShardSender::on_receipt(const ProbeMessage& receipt, std::int64_t now_ns) noexcept {
   if (receipt.header.epoch != epoch_) return;
   skip_batch_numbers(receipt.batch_end_number);
+  rotation_.on_reporter(receipt.route.source_address, now_ns);
+  if (receipt.nonce == context_.get_host().address) return;  // Of a direct probe.
   rotation_.on_receipt(static_cast<std::uint32_t>(receipt.nonce), receipt.send_time_ns, now_ns);
   window_.record_receipt(receipt.send_time_ns, now_ns);
 }
@@ -67,13 +69,25 @@ void ShardSender::poll(std::int64_t now_ns) noexcept {
   rotation_.review_hosts(now_ns);
   for (int count = 0; count < kMaxProbesPerReview; ++count) {
     const std::optional<std::uint32_t> index = rotation_.find_host_to_probe(now_ns);
-    if (!index) return;
-    FragmentHeader probe{.send_time_ns = now_ns, .reporter_address = rotation_.begin_sample(*index, now_ns)};
-    probe.header.epoch = epoch_;
-    probe.forwarder_address = context_.config.hosts[*index].address;
-    const std::size_t size = write_fragment(context_, probe, {}, datagrams_);
-    context_.transport.send(context_.get_endpoint(*index, Port::kRelay), {std::span(datagrams_).first(size), size});
+    if (!index) break;
+    send_probe(context_.config.hosts[*index].address, rotation_.begin_sample(*index, now_ns),
+               context_.get_endpoint(*index, Port::kRelay), now_ns);
   }
+  for (int count = 0; count < kMaxProbesPerReview; ++count) {
+    const std::optional<std::uint32_t> index = rotation_.begin_direct_probe(now_ns);
+    if (!index) break;
+    send_probe(context_.get_host().address, context_.config.hosts[*index].address,
+               context_.get_endpoint(*index, Port::kLive), now_ns);
+  }
+}
+
+void ShardSender::send_probe(std::uint32_t forwarder_address, std::uint32_t reporter_address,
+                             const Endpoint& destination, std::int64_t now_ns) noexcept {
+  FragmentHeader probe{
+      .send_time_ns = now_ns, .reporter_address = reporter_address, .forwarder_address = forwarder_address};
+  probe.header.epoch = epoch_;
+  const std::size_t size = write_fragment(context_, probe, {}, datagrams_);
+  context_.transport.send(destination, {std::span(datagrams_).first(size), size});
 }
 
 std::int64_t ShardSender::get_batch_interval_ns() const noexcept {

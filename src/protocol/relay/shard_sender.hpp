@@ -50,6 +50,8 @@ class ShardSender {
  private:
   // Copies `batch` to the data shards, and returns its header.
   FragmentHeader begin_batch(const DatagramBatch& batch, const BatchLayout& layout, std::int64_t now_ns) noexcept;
+  void send_probe(std::uint32_t forwarder_address, std::uint32_t reporter_address, const Endpoint& destination,
+                  std::int64_t now_ns) noexcept;
   void send_shard(FragmentHeader header, const Endpoint& destination) noexcept;
 
   HostContext context_;
