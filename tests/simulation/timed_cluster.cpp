@@ -86,10 +86,12 @@ void TimedCluster::generate_feed() {
 void TimedCluster::send_packet(Packet packet) {
   Uplink& uplink = uplinks[packet.source.address - kFirstAddress];
   if (uplink.bytes_per_second == 0) return enqueue_packet(std::move(packet));
-  if (uplink.busy_until_ns - now_ns_ >= uplink.max_queue_delay_ns) return;
-  const double duration_ns = static_cast<double>(packet.bytes->size()) * 1e9 / uplink.bytes_per_second;
-  uplink.busy_until_ns = std::max(uplink.busy_until_ns, now_ns_) + static_cast<std::int64_t>(duration_ns);
-  packet.delivery_ns = uplink.busy_until_ns;
+  if (uplink.packets.empty() || uplink.packets.back().bytes != packet.bytes) {
+    if (uplink.busy_until_ns - now_ns_ >= uplink.max_queue_delay_ns) return;
+    const double duration_ns = static_cast<double>(packet.bytes->size()) * 1e9 / uplink.bytes_per_second;
+    uplink.busy_until_ns = std::max(uplink.busy_until_ns, now_ns_) + static_cast<std::int64_t>(duration_ns);
+  }
+  packet.delivery_ns = uplink.busy_until_ns + uplink.extra_delay_ns;
   uplink.packets.push_back(std::move(packet));
 }
 

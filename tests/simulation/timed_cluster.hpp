@@ -39,10 +39,11 @@ class TimedCluster {
     std::int64_t busy_until_ns = 0;
     std::deque<Packet> packets;
   };
-  // One host's output, with the unicast transport.
+  // One host's output. A multicast passes it once.
   struct Uplink {
     double bytes_per_second = 0;  // 0: unlimited.
     std::int64_t max_queue_delay_ns = 0;
+    std::int64_t extra_delay_ns = 0;  // With a limit. It must not decrease.
     std::int64_t busy_until_ns = 0;
     std::deque<Packet> packets;
   };

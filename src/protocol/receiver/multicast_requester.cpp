@@ -1,5 +1,6 @@
 #include "protocol/receiver/multicast_requester.hpp"
 
+#include <span>
 #include <utility>
 
 namespace furlong {
@@ -97,6 +98,8 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
     if (follows_bulk_data) request.start_ns = now_ns;
     const Range supplied = request.range.intersect(items);
     if (supplied.is_empty()) continue;
+    for (OutstandingRequest& lower : std::span(requests_.data(), &request))
+      lower.is_overtaken = lower.is_overtaken || lower.sent_ns <= request.sent_ns;
     if (&request == &requests_.front()) server_timeout_.restart(now_ns);
     window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
     // The answer to a repeated request could belong to any attempt, so it is no sample.
@@ -108,7 +111,8 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
     request.start_ns = now_ns;
     follows_bulk_data = follows_bulk_data || request.is_bulk();
     // After the last item, the others are lost and need no timeout.
-    if (request.is_bulk() && supplied.end == request.range.end) request.is_repeat_due = true;
+    if (supplied.end == request.probe_end || (request.is_bulk() && supplied.end == request.range.end))
+      request.is_repeat_due = true;
   }
 }
 
@@ -125,7 +129,7 @@ void MulticastRequester::check_server(std::int64_t max_pending_timeouts, std::in
   servers_.report_failure(server_index_, now_ns);
   server_index_ = servers_.select_server(now_ns);
   context_.counters[Counter::kServerFailovers].add();
-  for (OutstandingRequest& request : requests_) request.is_repeat_due = true;
+  for (OutstandingRequest& request : requests_) request.is_server_changed = true;
 }
 
 void MulticastRequester::poll(Transfer& transfer, std::int64_t now_ns) noexcept {
@@ -165,7 +169,7 @@ void MulticastRequester::poll_transfer(Transfer& transfer, std::int64_t now_ns) 
     // The first chunk has told the snapshot's size.
     last.range.end = transfer.expected.end;
     last.size = last.range.get_size() * transfer.item_size;
-    last.is_repeat_due = transfer.present.contains({last.range.end - 1, last.range.end});
+    last.is_repeat_due = last.is_repeat_due || transfer.present.contains({last.range.end - 1, last.range.end});
   }
   repeat_requests(transfer, now_ns);
   if (std::exchange(has_loss_, false) && is_queued()) window_.on_congestion(get_round_trip_ns(), now_ns);
@@ -188,7 +192,8 @@ bool MulticastRequester::check_overrun(const Transfer& transfer, OutstandingRequ
   if (live_loss_count_ == request.live_loss_count) return false;
   // A transfer below kMinOverrunSize would otherwise overrun the link at every attempt, and never be paced.
   const std::uint64_t missing_size = transfer.get_missing_size(request.range);
-  if (request.is_answered && missing_size > request.size / 2) request.lost_size += missing_size;
+  if (request.is_answered && request.probe_end == 0 && missing_size > request.size / 2)
+    request.lost_size += missing_size;
   return request.lost_size > CongestionWindow::kMinOverrunSize ||
          (!is_paced() && queue_delay_.get_upstream_delay_ns(now_ns) >= QueueDelayEstimator::kMaxNoiseNs &&
           transfer.get_missing_size({0, requested_end_}) > CongestionWindow::kMinOverrunSize);
@@ -198,7 +203,7 @@ void MulticastRequester::repeat_requests(Transfer& transfer, std::int64_t now_ns
   std::uint32_t sent_count = 0;
   for (OutstandingRequest& request : requests_) {
     const bool is_timed_out = now_ns - request.start_ns >= get_timeout_ns(request);
-    if (!is_timed_out && !request.is_repeat_due) continue;
+    if (!is_timed_out && !request.is_repeat_due && !request.is_server_changed) continue;
     if (check_overrun(transfer, request, now_ns)) {
       const std::uint64_t missing_size = transfer.get_missing_size(request.range);
       // What arrived includes the content of a full queue.
@@ -210,11 +215,17 @@ void MulticastRequester::repeat_requests(Transfer& transfer, std::int64_t now_ns
     if (is_timed_out && request.attempt == 0 && !request.is_bulk() && !request.is_answered && !is_queued()) {
       servers_.on_first_attempt(server_index_, false, now_ns);
     }
-    if (is_timed_out || request.is_answered) {
+    if (is_timed_out || (request.is_answered && request.probe_end == 0)) {
       has_loss_ = true;
       ++request.attempt;
     }
-    if (const std::uint64_t end = request.range.end; send_request(transfer, request, kMaxSequence, now_ns)) {
+    // A queue that drops live data is full, and the timeout includes its delay.
+    const bool is_lost = request.is_repeat_due || request.is_overtaken ||
+                         (is_timed_out && is_queued() && live_loss_count_ != request.live_loss_count);
+    if (!is_lost &&
+        (transfer.get_missing_size(request.range) > kMaxRepeatedSize || request.attempt > kAttemptsWithoutBackoff)) {
+      send_probe(transfer, request, now_ns);
+    } else if (const std::uint64_t end = request.range.end; send_request(transfer, request, kMaxSequence, now_ns)) {
       // It has more holes than a message holds. The next poll sends the rest.
       if (requests_.size() == kMaxOutstandingCount) {
         request.range.end = end;
@@ -245,11 +256,28 @@ void MulticastRequester::add_requests(Transfer& transfer, std::int64_t now_ns) n
 
 bool MulticastRequester::send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
                                       std::int64_t now_ns) noexcept {
-  RequestMessage& message = transfer.message;
   const Range range = transfer.select_holes(request.range, max_size);
   const Range rest = request.range.intersect(transfer.expected).intersect({range.end, kMaxSequence});
-  request = {range, transfer.get_missing_size(range), now_ns, request.attempt, live_loss_count_, request.lost_size};
+  restart_request(transfer, request, range, now_ns);
+  return !transfer.present.contains(rest);
+}
 
+// Only a snapshot's first chunk tells which item is its last.
+void MulticastRequester::send_probe(Transfer& transfer, OutstandingRequest& request, std::int64_t now_ns) noexcept {
+  Range range = transfer.present.find_first_hole(request.range.intersect(transfer.expected));
+  transfer.present.visit_holes(request.range.intersect(transfer.expected),
+                               [&](const Range& hole) { range.end = hole.end; });
+  const std::uint64_t item = transfer.is_awaiting_first_chunk() ? range.begin : range.end - 1;
+  transfer.select_holes({item, item + 1}, 0);
+  restart_request(transfer, request, range, now_ns);
+  request.probe_end = item + 1;
+}
+
+void MulticastRequester::restart_request(Transfer& transfer, OutstandingRequest& request, const Range& range,
+                                         std::int64_t now_ns) noexcept {
+  request = {range, transfer.get_missing_size(range), now_ns, request.attempt, live_loss_count_, request.lost_size,
+             now_ns};
+  RequestMessage& message = transfer.message;
   // A host that continues a transfer has seen the earlier multicasts, and really lacks these items.
   message.attempt =
       std::max(request.attempt, (!transfer.is_repair() && !transfer.is_awaiting_first_chunk()) || is_paced() ? 1U : 0U);
@@ -265,7 +293,6 @@ bool MulticastRequester::send_request(Transfer& transfer, OutstandingRequest& re
   if (transfer.is_repair() && !request.is_bulk() && request.attempt > (is_queued() ? 1 : 0)) {
     if (const auto second_index = servers_.select_second_server(server_index_, now_ns)) send_to(*second_index);
   }
-  return !transfer.present.contains(rest);
 }
 
 }  // namespace furlong

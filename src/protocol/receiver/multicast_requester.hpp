@@ -17,6 +17,9 @@ namespace furlong {
 // Each request has its own timer. One whose answer fits a single send is repeated after about two round trips, and then
 // also goes to a second server. A larger, "bulk" request usually follows an outage that all hosts shared, so it waits
 // for request_timeout and is not hedged (journal/fast-repair.md).
+//
+// Invariant: silence repeats a request whole only if it is small, and only a few times. Otherwise the repeat is a probe
+// for its last missing item. A server sends in ascending order, so what is missing when that arrives is lost.
 class MulticastRequester final : public Requester {
  public:
   MulticastRequester(const HostContext& context, ServerDirectory& servers, const QueueDelayEstimator& queue_delay);
@@ -56,8 +59,12 @@ class MulticastRequester final : public Requester {
     std::uint32_t attempt = 0;
     std::uint64_t live_loss_count = 0;  // The Requester's, when it was last sent.
     std::uint64_t lost_size = 0;        // Of its earlier attempts that were mostly lost, together with live data.
-    bool is_answered = false;           // In part, since it was last sent.
-    bool is_repeat_due = false;
+    std::int64_t sent_ns = 0;
+    std::uint64_t probe_end = 0;     // Follows the probed item, if it was last sent as a probe.
+    bool is_answered = false;        // In part, since it was last sent.
+    bool is_repeat_due = false;      // An answer has shown that the rest will not arrive.
+    bool is_overtaken = false;       // By the answer to a later request, so its timeout is a loss.
+    bool is_server_changed = false;  // Since it was last sent.
 
     [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
   };
@@ -74,6 +81,10 @@ class MulticastRequester final : public Requester {
   // later holes remain in it.
   bool send_request(Transfer& transfer, OutstandingRequest& request, std::uint64_t max_size,
                     std::int64_t now_ns) noexcept;
+  void send_probe(Transfer& transfer, OutstandingRequest& request, std::int64_t now_ns) noexcept;
+  // Sets the request's range and timer, and sends transfer.message, whose ranges are set.
+  void restart_request(Transfer& transfer, OutstandingRequest& request, const Range& range,
+                       std::int64_t now_ns) noexcept;
   [[nodiscard]] std::int64_t get_timeout_ns(const OutstandingRequest& request) const noexcept;
   [[nodiscard]] std::int64_t get_round_trip_ns() const noexcept {
     return servers_.get_round_trip_ns(server_index_) + queue_delay_ns_;

@@ -1,5 +1,6 @@
 #include "protocol/receiver/peer_requester.hpp"
 
+#include <span>
 #include <utility>
 
 namespace furlong {
@@ -18,6 +19,8 @@ constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
 // Without any progress, a timeout is a quarter of the time since the last, up to this.
 constexpr std::int64_t kMaxBackoffNs = 25 * kMillisecondNs;
+// After this time without progress, the rest of a transfer prefers the top of the tree. Many hosts may be stopped.
+constexpr std::int64_t kSearchDelayNs = 100 * kMillisecondNs;
 // About this many hosts share the total budget of a server.
 constexpr std::uint64_t kHostsPerServer = 8;
 // One send takes at most 5 ms of a budget, or one datagram.
@@ -47,7 +50,8 @@ void PeerRequester::reset() noexcept {
   upstream_.clear();
   outstanding_size_ = 0;
   last_progress_ns_.reset();
-  has_live_loss_ = false;
+  silent_timeout_ns_ = kMaxTimeNs;
+  has_live_loss_ = is_probing_ = is_searching_ = false;
 }
 
 // On a long path, the scheduling noise is as large as the round trip.
@@ -85,6 +89,11 @@ void PeerRequester::measure_round_trip(const Request& request, std::int64_t now_
 void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept {
   if (!is_new || !last_progress_ns_) return;
   last_progress_ns_ = now_ns;
+  silent_timeout_ns_ = kMaxTimeNs;
+  if (items.get_size() == 1) {
+    is_probing_ = false;
+    sources_.set_needs_probe(host_index, false);
+  }
   bool follows_supplied = false;
   for (Request& request : requests_) {
     const Range supplied = request.range.intersect(items);
@@ -96,6 +105,8 @@ void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool 
       // A server sends in ascending order, so after the last item the others are lost.
       request.state = supplied.end == request.range.end ? State::kEnded : State::kAnswered;
       follows_supplied = true;
+      for (Request& earlier : std::span(requests_.data(), &request))
+        earlier.is_overtaken |= earlier.host_index == host_index && earlier.range.end <= request.range.begin;
     }
     // The answers to later requests wait behind this one on the link, and those for higher items at the server.
     const bool waits_at_server = request.host_index == host_index && request.range.end > items.begin;
@@ -162,6 +173,11 @@ bool PeerRequester::end_requests(const Transfer& transfer, std::int64_t now_ns) 
     } else if (missing_size != 0) {
       sources_.on_timeout(request.host_index, request.sent_ns, now_ns);
       alternate_source(request, request.range);
+      if (request.state == State::kSent && !request.is_overtaken) {
+        if (request.size > kMaxRepeatedSize) sources_.set_needs_probe(request.host_index, true);
+        is_probing_ = is_probing_ || request.sent_ns >= silent_timeout_ns_;
+        silent_timeout_ns_ = std::min(silent_timeout_ns_, now_ns);
+      }
       has_lost_data = has_lost_data || (request.state == State::kSent && is_queued());
     }
     return true;
@@ -189,9 +205,11 @@ void PeerRequester::adjust_window(const Transfer& transfer, bool has_lost_data, 
 
 void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexcept {
   const std::uint64_t window_size = std::min(window_.get_size(), window_factor_ * kMaxWindowSize);
-  const std::uint64_t block_size = std::min(kBlockSize, std::max(window_size / 2, window_.get_min_size()));
+  const std::uint64_t block_size =
+      is_probing_ ? item_size_ : std::min(kBlockSize, std::max(window_size / 2, window_.get_min_size()));
   // Later requests name the first chunk's position, below which no chunk is of use.
-  const std::size_t max_count = transfer.is_awaiting_first_chunk() ? 1 : window_factor_ * kMaxOutstandingCount;
+  const std::size_t max_count =
+      is_probing_ || transfer.is_awaiting_first_chunk() ? 1 : window_factor_ * kMaxOutstandingCount;
   Range rest = transfer.expected;
   for (std::uint32_t count = 0;
        count < kMaxRequestsPerPoll && requests_.size() < max_count && outstanding_size_ + block_size <= window_size;) {
@@ -199,13 +217,18 @@ void PeerRequester::add_requests(Transfer& transfer, std::int64_t now_ns) noexce
     if (unrequested.is_empty()) return;
     rest.begin = unrequested.end;
     if (transfer.present.contains(unrequested)) continue;
-    const Range range = transfer.select_holes(unrequested, block_size);
-    rest.begin = range.end;
+    Range range = transfer.select_holes(unrequested, block_size);
     const SourceSelector::Need need = get_need(range.begin);
     const std::optional<std::uint32_t> peer_index =
         sources_.select_peer(need, upstream_.contains({range.begin, range.begin + 1}), now_ns);
-    const std::optional<std::uint32_t> host_index = peer_index ? peer_index : sources_.select_upstream(need, now_ns);
+    const std::optional<std::uint32_t> host_index =
+        peer_index ? peer_index : sources_.select_upstream(need, is_searching_, now_ns);
     if (!host_index) return;
+    if (sources_.needs_probe(*host_index) && transfer.get_missing_size(range) > kMaxRepeatedSize) {
+      if (std::ranges::count(requests_, *host_index, &Request::host_index) != 0) return;
+      range = transfer.select_holes(unrequested, item_size_);
+    }
+    rest.begin = range.end;
 
     const std::uint64_t size = transfer.get_missing_size(range);
     const std::int64_t timeout_ns = get_timeout_ns(size, now_ns);
@@ -234,6 +257,7 @@ void PeerRequester::poll(Transfer& transfer, std::int64_t now_ns) noexcept {
   if (std::exchange(first_item_, transfer.expected.begin) != transfer.expected.begin || !last_progress_ns_)
     first_item_ns_ = now_ns;
   last_progress_ns_ = last_progress_ns_.value_or(now_ns);
+  is_searching_ = is_searching_ || (is_probing_ && now_ns - *last_progress_ns_ > kSearchDelayNs);
   queue_delay_ns_ = queue_delay_.get_upstream_delay_ns(now_ns);
   base_round_trip_ns_ = servers_.get_min_round_trip_ns();
   sources_.set_base_service(base_round_trip_ns_);

@@ -16,6 +16,9 @@ namespace furlong {
 // waits for the data for a bounded time. The two alternate. A request is never repeated: it ends, and its holes are
 // requested anew, so a stalled server costs one timeout.
 //
+// Answers that have timed out may only wait in a queue. So their server gets one probe at a time, until one of those
+// brings a missing item. After two timeouts in a row without any progress, that holds for all servers.
+//
 // Invariant: the ranges of the outstanding requests are disjoint, and their missing bytes exceed neither the congestion
 // window nor its maximum by more than a block, except until a smaller window takes effect.
 class PeerRequester final : public Requester {
@@ -61,6 +64,7 @@ class PeerRequester final : public Requester {
     std::int64_t deadline_ns = 0;
     std::int64_t wait_end_ns = 0;  // When a server stops waiting for the data.
     State state = State::kSent;
+    bool is_overtaken = false;  // By its server's answer to a later request, so its timeout is a loss.
   };
 
   [[nodiscard]] SourceSelector::Need get_need(std::uint64_t item) const noexcept {
@@ -103,6 +107,9 @@ class PeerRequester final : public Requester {
   std::int64_t round_trip_ns_ = 0;
   std::int64_t round_trip_deviation_ns_ = 0;
   std::optional<std::int64_t> last_progress_ns_;  // Empty between transfers.
+  std::int64_t silent_timeout_ns_ = kMaxTimeNs;   // The first timeout since the last progress.
+  bool is_probing_ = false;                       // A request from after silent_timeout_ns_ has timed out too.
+  bool is_searching_ = false;                     // This transfer has been without progress for too long.
   std::int64_t next_request_ns_ = kNoTimeNs;
   bool has_live_loss_ = false;  // Since the last poll.
 };

@@ -4,6 +4,10 @@
 
 namespace furlong {
 
+// A larger request is not repeated for silence alone, since its answer may only wait in a queue. A probe for one item
+// follows it through that queue, and costs a round trip.
+inline constexpr std::uint64_t kMaxRepeatedSize = 4096;
+
 // The items that a receiver expects and has, at one poll: sequences, or the indexes of a snapshot's entries.
 struct Transfer {
   RequestMessage message;

@@ -119,11 +119,18 @@ std::optional<std::uint32_t> SourceSelector::select_peer(const Need& need, bool 
 }
 
 // Failed servers take turns. Another host is asked only if none of a higher level can have the sequence.
-std::optional<std::uint32_t> SourceSelector::select_upstream(const Need& need, std::int64_t now_ns) const noexcept {
+std::optional<std::uint32_t> SourceSelector::select_upstream(const Need& need, bool is_searching,
+                                                             std::int64_t now_ns) const noexcept {
+  std::int64_t last_timeout_ns = kNoTimeNs;
+  for (const Source& source : sources_) {
+    if (source.level < level_) last_timeout_ns = std::max(last_timeout_ns, source.timeout_ns);
+  }
   const auto get_order = [&](const Source& source) {
     const bool is_indirect_and_full = source.level == 0 && level_ > 1 && is_full(source);
+    const bool has_root_turn = source.host_index == root_ && source.timeout_ns != last_timeout_ns;
+    const bool is_failed = is_searching ? source.has_timed_out && !has_root_turn : now_ns < source.failed_until_ns;
     return std::tuple(!source.may_have(need), source.level >= level_, is_indirect_and_full,
-                      now_ns < source.failed_until_ns ? source.timeout_ns : kNoTimeNs, level_ - source.level,
+                      is_failed ? source.timeout_ns : kNoTimeNs, is_searching ? source.level : level_ - source.level,
                       get_cost(source, now_ns));
   };
   const auto best = std::ranges::min_element(sources_, {}, get_order);
@@ -134,9 +141,14 @@ std::optional<std::uint32_t> SourceSelector::select_upstream(const Need& need, s
 bool SourceSelector::is_unavailable(const Need& need, std::int64_t missing_ns, std::int64_t now_ns) const noexcept {
   const bool are_all_failed = std::ranges::all_of(
       sources_, [&](const Source& source) { return !source.may_have(need) || now_ns < source.failed_until_ns; });
+  // A peer whose ring is too small is never asked, so it cannot refuse. It still has a snapshot.
+  const bool are_all_silent =
+      missing_ns > kMaxSearchNs && std::ranges::all_of(sources_, [&](const Source& source) {
+        return !source.may_have(need) || (source.has_timed_out && source.timeout_ns > now_ns - missing_ns);
+      });
   return std::ranges::any_of(sources_, [&](const Source& source) {
-    return need.sequence < source.refused_end &&
-           (are_all_failed || missing_ns > (source.host_index == root_ ? kMaxSearchAfterRootNs : kMaxSearchNs));
+    if (need.sequence >= source.refused_end) return are_all_silent && !source.may_have(need);
+    return are_all_failed || missing_ns > (source.host_index == root_ ? kMaxSearchAfterRootNs : kMaxSearchNs);
   });
 }
 
@@ -172,6 +184,15 @@ void SourceSelector::on_timeout(std::uint32_t host_index, std::int64_t sent_ns, 
     if (now_ns >= source.failed_until_ns) context_.counters[Counter::kServerFailovers].add();
     source.failed_until_ns = now_ns + std::min(kFailureTimeoutCount * (now_ns - sent_ns), kMaxFailureNs);
   });
+}
+
+bool SourceSelector::needs_probe(std::uint32_t host_index) const noexcept {
+  const auto source = std::ranges::find(sources_, host_index, &Source::host_index);
+  return source != sources_.end() && source->needs_probe;
+}
+
+void SourceSelector::set_needs_probe(std::uint32_t host_index, bool needs_probe) noexcept {
+  update_source(host_index, [&](Source& source) { source.needs_probe = needs_probe; });
 }
 
 void SourceSelector::on_behind(std::uint32_t host_index, std::uint64_t next_sequence, std::int64_t until_ns) noexcept {

@@ -35,10 +35,11 @@ class SourceSelector {
   // sequence.
   [[nodiscard]] std::optional<std::uint32_t> select_peer(const Need& need, bool needs_evidence,
                                                          std::int64_t now_ns) const noexcept;
-  // Empty while the best such server has its share of blocks.
-  [[nodiscard]] std::optional<std::uint32_t> select_upstream(const Need& need, std::int64_t now_ns) const noexcept;
-  // Whether a server has refused the sequence, and all that may have it have failed or it has been missing for too
-  // long.
+  // Empty while the best such server has its share of blocks. With is_searching, the root has every second turn, and
+  // the others take theirs from the top of the tree, whether or not their failures have expired.
+  [[nodiscard]] std::optional<std::uint32_t> select_upstream(const Need& need, bool is_searching,
+                                                             std::int64_t now_ns) const noexcept;
+  // Whether a server lacks the sequence, and all that may have it have failed or it has been missing for too long.
   [[nodiscard]] bool is_unavailable(const Need& need, std::int64_t missing_ns, std::int64_t now_ns) const noexcept;
 
   void add_outstanding(std::uint32_t host_index, std::uint64_t size) noexcept;
@@ -48,6 +49,9 @@ class SourceSelector {
                   std::int64_t now_ns) noexcept;
   // It sent nothing for the request of sent_ns.
   void on_timeout(std::uint32_t host_index, std::int64_t sent_ns, std::int64_t now_ns) noexcept;
+  // Whether its answers may wait in a queue, so that it gets only a probe or a small request.
+  [[nodiscard]] bool needs_probe(std::uint32_t host_index) const noexcept;
+  void set_needs_probe(std::uint32_t host_index, bool needs_probe) noexcept;
   // It lacks next_sequence, and is not asked for that as a peer before until_ns.
   void on_behind(std::uint32_t host_index, std::uint64_t next_sequence, std::int64_t until_ns) noexcept;
   // Its ring no longer has `sequence`.
@@ -70,6 +74,7 @@ class SourceSelector {
     std::int64_t timeout_ns = kNoTimeNs;  // The last one.
     std::int64_t failed_until_ns = kNoTimeNs;
     bool has_timed_out = false;  // Since its last data.
+    bool needs_probe = false;
 
     [[nodiscard]] bool may_have(const Need& need) const noexcept {
       return need.sequence >= refused_end && need.ring_slots <= max_ring_slots;

@@ -15,7 +15,8 @@ RecoveryOutput::RecoveryOutput(const HostContext& context, const ServedSegment& 
     : context_(context),
       segment_(segment),
       encoder_(context.config),
-      total_budget_(context.config.total_repair_bytes_per_second) {
+      total_budget_(context.config.total_repair_bytes_per_second),
+      group_budget_(context.config.host_repair_bytes_per_second) {
   update_hosts();
 }
 
@@ -53,12 +54,12 @@ void RecoveryOutput::schedule_request(SendScheduler& scheduler, std::uint32_t ho
                            request.ranges[0].get_size() * item_size <= kMaxBytesPerSend;
   const bool presumes_sharing = is_recent && !is_frequent && scheduler.can_multicast_to(host_index, now_ns) &&
                                 context_.config.hosts[host_index].is_recovery;
+  const bool is_probe = request.attempt != 0 && request.range_count == 1 && request.ranges[0].get_size() == 1;
   const std::int64_t linger_ns = request.attempt == 0 ? kFirstRequestLingerNs : request.linger_ns;
   for (const Range& requested : std::span(request.ranges).first(request.range_count)) {
     const Range range = requested.intersect(limits);
-    const bool is_shared = presumes_sharing && host_budgets_[host_index].is_available(now_ns);
-    if (is_shared) charge_host(host_index, range.get_size() * item_size, now_ns);
-    scheduler.add_request({host_index, range, linger_ns, is_shared}, now_ns);
+    if (presumes_sharing) context_.counters.hosts[host_index].bytes_sent.add(range.get_size() * item_size);
+    scheduler.add_request({host_index, range, linger_ns, presumes_sharing, is_probe}, now_ns);
   }
 }
 
@@ -66,8 +67,9 @@ std::optional<SendScheduler::Job> RecoveryOutput::find_job(SendScheduler& schedu
                                                            std::uint64_t max_size, std::uint64_t credit_size,
                                                            std::int64_t now_ns) noexcept {
   if (!total_budget_.is_available(now_ns, credit_size)) return std::nullopt;
-  return scheduler.find_job(available_end, max_size, [&](std::uint32_t host_index) {
-    return host_budgets_[host_index].is_available(now_ns, credit_size);
+  return scheduler.find_job(available_end, max_size, [&](std::uint32_t destination) {
+    return (destination == SendScheduler::kRepairGroup ? group_budget_ : host_budgets_[destination])
+        .is_available(now_ns, credit_size);
   });
 }
 
@@ -76,8 +78,7 @@ bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, 
   const ClusterConfig& config = context_.config;
   const bool is_multicast = job.destination == SendScheduler::kRepairGroup;
   const std::uint64_t bytes_per_second =
-      is_multicast ? config.total_repair_bytes_per_second
-                   : std::min(config.total_repair_bytes_per_second, config.host_repair_bytes_per_second);
+      std::min(config.total_repair_bytes_per_second, config.host_repair_bytes_per_second);
   const std::size_t max_size =
       std::max<std::size_t>(bytes_per_second / kMinSendsPerSecond / batch.datagram_size, 1) * batch.datagram_size;
   const std::size_t size =
@@ -94,7 +95,11 @@ bool RecoveryOutput::send_job(SendScheduler& scheduler, SendScheduler::Job job, 
   scheduler.complete(job, now_ns);
   context_.counters[counter].add(size);
   if (total_budget_.charge(size, now_ns)) context_.counters[Counter::kBudgetExhaustions].add();
-  if (!is_multicast) charge_host(job.destination, size, now_ns);
+  if (!is_multicast) {
+    charge_host(job.destination, size, now_ns);
+  } else if (group_budget_.charge(size, now_ns)) {
+    context_.counters[Counter::kBudgetExhaustions].add();
+  }
   return true;
 }
 

@@ -54,6 +54,7 @@ class RecoveryOutput {
   const ServedSegment& segment_;
   BatchEncoder encoder_;
   ByteBudget total_budget_;
+  ByteBudget group_budget_;  // That of one host, since every host receives the repair group.
   std::vector<ByteBudget> host_budgets_;
   std::vector<std::int64_t> request_times_ns_;  // Of each host's last request.
 };

@@ -40,7 +40,7 @@ void SendScheduler::add_request(const Request& request, std::int64_t now_ns) noe
   for (const Range& range : needed_.get_ranges()) {
     // A shared range stays in the host's queue as well, until the multicast removes it from all queues.
     queue.ranges.add(range);
-    if (!can_multicast) continue;
+    if (!can_multicast || request.is_probe) continue;
     if (request.is_shared) share(range, now_ns);
     for (const Event& other : requests_.events) {
       if (other.host_index != request.host_index && now_ns - other.time_ns < kCoalescingWindowNs) {
@@ -48,7 +48,7 @@ void SendScheduler::add_request(const Request& request, std::int64_t now_ns) noe
       }
     }
   }
-  if (can_multicast) requests_.add({request.range, now_ns, request.host_index});
+  if (can_multicast && !request.is_probe) requests_.add({request.range, now_ns, request.host_index});
 }
 
 void SendScheduler::share(const Range& range, std::int64_t now_ns) noexcept {

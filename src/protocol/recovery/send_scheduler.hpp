@@ -24,6 +24,7 @@ class SendScheduler {
     // A multicast of the range this recent is assumed to have crossed the request, and answers it.
     std::int64_t linger_ns = 0;
     bool is_shared = false;  // Other hosts are presumed to need the range too.
+    bool is_probe = false;   // Its host has had no answer, perhaps because the repair group does not reach it.
   };
 
   struct Job {
@@ -48,7 +49,8 @@ class SendScheduler {
     return hosts_[host_index].ranges.contains({item, item + 1});
   }
 
-  // The next items below available_end, for the group or else for the next host in turn that is_allowed(host_index).
+  // The next items below available_end, for the group or else for the next host in turn. is_allowed(destination) tells
+  // whether its budget has room.
   template <typename IsAllowed>
   [[nodiscard]] std::optional<Job> find_job(std::uint64_t available_end, std::uint64_t max_size,
                                             IsAllowed&& is_allowed) noexcept {
@@ -56,13 +58,16 @@ class SendScheduler {
       const Range& front = queue.ranges.get_ranges().front();
       return front.intersect({0, std::min(available_end, front.begin + max_size)});
     };
-    if (!std::exchange(is_group_deferred_, false) && !shared_.ranges.is_empty() && !get_front(shared_).is_empty())
-      return Job{kRepairGroup, get_front(shared_)};
+    const bool has_group_job =
+        !std::exchange(is_group_deferred_, false) && !shared_.ranges.is_empty() && !get_front(shared_).is_empty();
+    if (has_group_job && is_allowed(kRepairGroup)) return Job{kRepairGroup, get_front(shared_)};
     for (std::size_t step = 0; step < hosts_.size(); ++step) {
       last_host_index_ = last_host_index_ + 1 < hosts_.size() ? last_host_index_ + 1 : 0;
       const Queue& queue = hosts_[last_host_index_];
       if (queue.ranges.is_empty() || get_front(queue).is_empty() || !is_allowed(last_host_index_)) continue;
-      return Job{last_host_index_, get_front(queue)};
+      const Range front = get_front(queue);
+      if (!has_group_job || !shared_.ranges.contains({front.begin, front.begin + 1}))
+        return Job{last_host_index_, front};
     }
     return std::nullopt;
   }

@@ -30,7 +30,7 @@ void SnapshotService::on_request(const StreamState& head, std::uint32_t host_ind
       std::min(base_sequence, scheduler_.expire_requests(now_ns) ? shared_base_sequence_ : kMaxSequence);
   const std::uint64_t first_index = request.ranges[0].begin;
   if (scheduler_.is_queued(host_index, first_index)) output_.send_status(host_index, {StatusReason::kQueued});
-  // A slice can have more entries than the head. A presumed multicast is charged for all that is scheduled.
+  // A slice can have more entries than the head. A presumed multicast counts all that is scheduled as its host's bytes.
   const Range limits = first_index < kFirstFormerIndex && scheduler_.can_multicast_to(host_index, now_ns)
                            ? get_index_range(head, 0)
                            : get_index_space(first_index);
