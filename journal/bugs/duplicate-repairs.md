@@ -14,7 +14,7 @@ With unicast, after an outage of the publisher's link, each of the root's three 
 | Multicast | The last missing item | That arrives, a later request is answered, or a full queue drops live data |
 | Unicast and the sites' link | The first missing item: from a server that has timed out, and after two timeouts in a row from all | A probe brings a missing item |
 
-A server never multicasts the answer to a probe, since the host may lack the repair group.
+A server never multicasts the answer to a probe, since the host may lack the repair group. That answer is no progress of its server either, whose path may drop every larger datagram.
 
 **What failed.**
 

@@ -66,6 +66,21 @@ INSTANTIATE_TEST_SUITE_P(Each, SlowRequests,
                          testing::Combine(testing::Values(TransportKind::kMulticast, TransportKind::kUnicast),
                                           testing::Range<std::uint64_t>(0, 12)));
 
+using ServersWithALowerMtu = testing::TestWithParam<TransportKind>;
+
+TEST_P(ServersWithALowerMtu, AreLeftAlthoughTheyAnswerProbes) {
+  constexpr std::uint32_t kHostCount = 8;
+  TimedCluster cluster(make_options(GetParam(), kHostCount));
+  for (std::uint32_t index = 1; index < kHostCount; ++index) cluster.uplinks[index].max_datagram_size = 1000;
+  cluster.links[kHostCount - 1].loss_probability = 1;
+  cluster.run_for(100 * kMillisecondNs);
+  cluster.links[kHostCount - 1].loss_probability = 0;
+  EXPECT_LT(cluster.run_for(kSecondNs).last_stale_ns, 300 * kMillisecondNs);
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, ServersWithALowerMtu,
+                         testing::Values(TransportKind::kMulticast, TransportKind::kUnicast));
+
 // The number of hosts, and request_timeout in milliseconds.
 using ServerSearch = testing::TestWithParam<std::tuple<std::uint32_t, std::int64_t>>;
 
@@ -76,7 +91,6 @@ TEST_P(ServerSearch, ReachesTheRootBehindStoppedHosts) {
     config.request_timeout_ns = std::get<1>(GetParam()) * kMillisecondNs;
   });
   options.updates_per_second = 20'000;
-  options.instrument_count = 100;
   options.ring_slots = 1U << 12U;
   options.step_ns = 500 * kMicrosecondNs;
   TimedCluster cluster(options);

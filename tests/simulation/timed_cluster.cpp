@@ -85,6 +85,7 @@ void TimedCluster::generate_feed() {
 
 void TimedCluster::send_packet(Packet packet) {
   Uplink& uplink = uplinks[packet.source.address - kFirstAddress];
+  if (std::min(packet.datagram_size, packet.bytes->size()) > uplink.max_datagram_size) return;
   if (uplink.bytes_per_second == 0) return enqueue_packet(std::move(packet));
   if (uplink.packets.empty() || uplink.packets.back().bytes != packet.bytes) {
     if (uplink.busy_until_ns - now_ns_ >= uplink.max_queue_delay_ns) return;

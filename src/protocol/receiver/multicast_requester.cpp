@@ -100,7 +100,9 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
     if (supplied.is_empty()) continue;
     for (OutstandingRequest& lower : std::span(requests_.data(), &request))
       lower.is_overtaken = lower.is_overtaken || lower.sent_ns <= request.sent_ns;
-    if (&request == &requests_.front()) server_timeout_.restart(now_ns);
+    // A path can pass the answer to a probe, and drop every larger datagram.
+    if (&request == &requests_.front() && (request.probe_end == 0 || items.get_size() != 1))
+      server_timeout_.restart(now_ns);
     window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
     // The answer to a repeated request could belong to any attempt, so it is no sample.
     if (!std::exchange(request.is_answered, true) && request.attempt == 0 && !request.is_bulk() && !follows_bulk_data &&

@@ -88,19 +88,22 @@ void PeerRequester::measure_round_trip(const Request& request, std::int64_t now_
 
 void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept {
   if (!is_new || !last_progress_ns_) return;
-  last_progress_ns_ = now_ns;
-  silent_timeout_ns_ = kMaxTimeNs;
-  if (items.get_size() == 1) {
+  // The answer to a probe is no service, since its path may drop every larger datagram.
+  const bool is_probe_answer = items.get_size() == 1 && (is_probing_ || sources_.needs_probe(host_index));
+  if (is_probe_answer) {
     is_probing_ = false;
     sources_.set_needs_probe(host_index, false);
+  } else {
+    last_progress_ns_ = now_ns;
   }
+  silent_timeout_ns_ = kMaxTimeNs;
   bool follows_supplied = false;
   for (Request& request : requests_) {
     const Range supplied = request.range.intersect(items);
     window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
     if (!supplied.is_empty() && request.host_index == host_index && request.state != State::kEnded) {
       measure_round_trip(request, now_ns);
-      if (request.state != State::kAnswered)
+      if (request.state != State::kAnswered && !is_probe_answer)
         sources_.on_service(host_index, get_need(supplied.begin).sequence, now_ns - request.sent_ns, now_ns);
       // A server sends in ascending order, so after the last item the others are lost.
       request.state = supplied.end == request.range.end ? State::kEnded : State::kAnswered;
