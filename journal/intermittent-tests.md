@@ -64,8 +64,6 @@ and published a later position. That position lets the helper reuse those record
 quarter of a lap behind. The model check missed it because its owner had input at every step, and so always replaced the head. A claim below the owner's position is now never stored again.
 The wrong slots are too rare for real threads to prove the fix: 3 runs of about 850 before it, and none of about 850 after it. The model fails without it and passes with it.
 
-**Back-to-back pauses** of the two racing threads are in the simulation (`BackToBackPausesOfBothRacersCostNoUpdate`). With real threads, whether the second pause is hidden depends on how fast the first thread reads its backlog.
-
 **Still dependent on CPU time,** because their deadlines are the promises that they check: the audits, and the scenarios. At a load average of 80 or more, `test_promises_hold_for_linked_publishers[mirror]` and
 `test_readers_are_live_a_second_after_both_publishers_return` each missed a recovery deadline once.
 
@@ -78,6 +76,23 @@ A failed process test now reports the processes that have exited and every nonze
 | `test_slow_group_does_not_hold_up_the_other` | 5 of 208, and one CI run | **The product's:** [a blocked sender's retries](bugs/blocked-sender-spins.md), on hosts without a multicast route | The fix, and the route that the documents require. The assertions are the same |
 | `test_checker_finds_planted_bug[slow_slot_copy,no_second_version_check]` | 4 of 45 | The test's. The planted bug shows only if the writer overwrites a slot during its copy, which happened 2.3 times a run on average | Every 100th copy outlasts a lap, also for the correct reader |
 | `test_second_socket_on_the_feed_group_is_a_warning` | 1 whole run | **The product's:** [`doctor` counted rows](bugs/doctor-socket-count.md) that the kernel can repeat | The fix |
+| `test_incident_has_its_time_duration_and_cause[host_link]` | None; by reading | The test's. The 100 ms allowed for the incident's start included the start of `nft` | The rules are installed earlier, and one datagram activates them. The limits are the same |
+| Two tests of test_paths.py that limit `updates_missed` with one working path | None; a pause of 400 ms lost over 3,000 updates | The tests'. The receiver's 200 kB last about 270 ms | Buffers of 4 MiB. A path that omits updates still fails the same limit |
 
 A test in a sandbox failed only with "the sandbox ended with exit_status=1". The error now starts with the failing statement, and a skip or an expected failure keeps its outcome.
 A summary lists the failures after the skipped tests.
+
+## Pauses in a row
+
+`test_reader_gets_updates_while_either_racing_thread_is_paused` repeats a pause of one thread until it is hidden. It once repeated it at once, and later got a wait. Four pauses of 1 s without a wait, at 20,000 updates/s, one run each:
+
+| Paused threads | On the publisher | On the receiver |
+|---|---|---|
+| The writer and the mirror thread in turn | All are hidden | All are hidden |
+| Only the writer | Deliveries stop after 65,365 updates | They stop after 65,135 |
+
+No run had a gap, and each was fresh again within 80 ms. Pauses of one thread without a wait are one long pause, which the other hides for [a quarter of the ring](../docs/mirroring.md#the-mirror-thread), here 65,536 slots.
+So once one attempt failed, no later one could succeed, and the retry needs its wait. The report of the original failure is gone, so that it had this cause is inferred.
+
+`test_back_to_back_pauses_of_the_racing_threads_cost_no_update` has the pauses in turn, and requires no gap and a fresh price afterwards. It cannot require that each is hidden, because one may start in an exclusive write.
+The simulation's `BackToBackPausesOfBothRacersCostNoUpdate` requires that of most.

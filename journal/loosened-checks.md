@@ -242,3 +242,60 @@ It covers 98270a7e to 45e1882c. The reviewer wrote none of them.
 |---|---|
 | `BatchesFastCalls...` asserts no datagram count under ThreadSanitizer | Looser in that build, whose calls are not fast. The other three keep the limit |
 | The reader of test_racing.py has a `max_age` of 10 s | Looser: it no longer gets a `late` gap. A lost update still fails the test |
+
+## Eighth review
+
+It covers what became looser from 27ef8a3 to e112b2a5. The reviewer wrote none of those changes. The verdicts are model-labelled, and by reading unless a row names a run.
+
+### Restored
+
+| Check | State |
+|---|---|
+| `test_promises_hold` of test_mistakes.py | Since c74142a4 it asserts that there is no violation, and excuses no `epoch_change` gap |
+| `OpenSeeds` | Each seed is a case with a strict mark, and `TracedSeeds` asserts the former ones. A mark still accepts any violation of its seed, and 75451234 is in neither list |
+| The limits of `depth-of-book` | 1.5 times a `deployed` that misses its own limits was looser than 75 and 300 µs. Both forms are checked now, as expected failures |
+| Pauses in a row of the racing threads | `test_back_to_back_pauses_of_the_racing_threads_cost_no_update`, with real threads. [The cause](intermittent-tests.md#pauses-in-a-row) of the earlier failure is a documented limit |
+| The hosts of `deployed` | Its file has no `mirror_thread`, which is now the default. `deployed-single-path` measures the form without one |
+
+### As strict
+
+| Change | Reason |
+|---|---|
+| The route in `test_slow_group_does_not_hold_up_the_other` | It names the device that the group already uses, and is added after the daemons have delivered. The queue, its rate, the workload and the assertions are the same, and `sends_blocked` must still rise. It could hide only a retry loop's cost, which `RetriesABlockedDestinationAtMostOnceIn50Microseconds` counts directly |
+| Every 100th planted slot copy takes 20 ms | Stricter. The delay is no bug, and the correct reader, which must have no violation, now has slots overwritten during their copies in each run. The planted bug and its required rule are the same |
+| bridged_cluster.py returns a test's outcome | Each exception but a skip or an expected failure still fails the test, and so does one in the set-up or the clean-up. No `bridged` test raises either of those two, or has a mark whose `raises` could now match |
+| The audit: an addition's snapshot may start a continued epoch | It records the continuation that any other event would. The snapshot must then skip no sequence and have the continued feed position, which is a new rule. It applies only to a reader that changes its subscription |
+| The audit's ages; `freshness-dead-feed`; `default-socket-buffers` | Allowances were removed. Without repair, and with a longer pause, the two scenarios keep the loss that they test |
+| `RewindingStandby.ReplacesAStreamWithAFeedGapOnce` | Without a refresh only the standby has the missing fields, so its one gap is the price of P7. The case with a refresh requires none |
+| Feed times of `deployed` are rounded down | That makes every price look older, so it can only add stale periods |
+
+### Still looser
+
+| Check | What it misses | What restoring it needs |
+|---|---|---|
+| The simulation's `wait_until_stable` | A recovery of up to 2 s, if a handler loads a snapshot while all readers are live. Any accepted snapshot restarts the second, even one that the publisher asked for wrongly | A restart only if the snapshot is more complete than the stream by the simulation's own record, with a deadline of its own. The earlier rule fails seed 83008035, and no longer 85006154 |
+| The simulation's `check_completeness` | A standby that wrongly reports itself ready excuses the coverage of its snapshot. Its fields are still required | `has_had_gapless_table` from the handler's input, without `is_ready()`. The earlier rule fails seed 106015386 |
+| The simulation's limit on epochs, and a second reset after a clock step | Two needless epochs for each snapshot. Half of the runs with snapshots suspend them, and keep the fixed limit | A count of only the snapshots that improve a table. The second reset is [inherent](bugs/two-reset-commands.md) |
+| The simulation's faults: probed clocks never step, and heartbeats get a time after the faults | A probed source that steps, which P6 excludes; and the recovery of a feed whose heartbeats stay untimed | A product that keeps its promises there |
+| The simulation's slow lines of 1 ms | Elections among lines that are 2 to 4 ms late | The earlier delays as another fault kind, and a sweep |
+| The audit: a conflated change after a continued epoch | An age that is too low by one interval of the feed's messages, in the first sample after the continuation. A query at that position already had this bound | A checker that knows the origin time of the continuation's record. The earlier rule rejects a deadline that it accepts from a query |
+| `test_design_load.py` | All but one case have a mark that is not strict, so neither a slower result nor a fix is reported. `full-scale` may violate three rules, and any other still fails, since the report lists each rule. CI runs none of it | The product must meet the limits, and CI needs 32 idle cores for one worker |
+| `deployed` declares a clock error of 0, as the scenarios on one machine do by default | The cost and the error of clock probes at the design load | A variant with the feeder's `--answer-clock-probes`, which `run-machine` uses |
+| `machines/design-load.toml` | Default rings and buffers. With a `max_age` of 100 ms it says nothing about P6 at 1 ms | Machines that do not stall |
+| `BatchesFastCalls...` under ThreadSanitizer | The datagram count in that build. It still checks every quote, and the other three builds assert the count for the same code | A sender whose clock the test sets |
+| The `max_age` of 10 s in test_racing.py | A pause counts as hidden if updates arrive, however old. Recovery is still checked at 50 ms, and the simulation checks freshness during pauses | A core for each spinning thread and the reader |
+| `RepairThatStays*`, `PartlyAnsweredRepair` | A repair without any progress no longer ends in 210 ms, but only at a refusal | A change of the product. A snapshot would take the same path, so the reader is stale either way |
+| `SnapshotOfOnlyTheStandby*` | A failover without an update after the snapshot, which loses that snapshot's fields | A fix of the product |
+| `SharedOutage` | 4,096 needless bytes of repairs. Its request counts are exact | A server whose first updates already have a fitted layout |
+| `ReturnsToARootThatWasPreempted` | The same fault with forwarding, whose parity hides the loss that the test needs | A case with a loss that parity cannot repair |
+| A lagging stream is replaced after 250 ms; no checksum covers a whole snapshot | These are changes of the product. P5's 500 ms is still asserted, and the checkers compare each installed table with the feed | The earlier mechanisms |
+
+### Feed repair and shared ports in the random mix
+
+`shared_ports` ran only by itself, and feed repair only in feed_repair_test.cpp, without crashes. `feed_repair` is now a fault kind, and `MixedFaultKindsWithAddedKinds` adds each of the two to 50 random mixes.
+`draw_fault_kinds` draws neither, because the listed seeds would take other paths, so a sweep needs `--with`. The repair path has a delay of 1 ms and no loss there.
+
+| Sweep, on c74142a4 | First seed | Seeds | Violations |
+|---|---|---|---|
+| `--with shared_ports` | 450,000,001 | 500 | None |
+| `--with udp_feed`, with repair | 450,001,001; 450,002,001 | 200; 1,000 | None |

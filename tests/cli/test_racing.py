@@ -46,8 +46,7 @@ def is_pause_hidden(cluster, process, thread_id):
         time.sleep(0.2)
         is_hidden = cluster.get_counter("gamma", "reader", "updates_delivered") > first_count and not pause.done()
         pause.result()
-    # Another pause at once would leave the thread no time for its backlog, or for a clock probe.
-    # The simulation's MirroringWithTwoThreads tests have back-to-back pauses.
+    # Repeated at once, this would be one long pause of the thread, which the other hides for a quarter of the ring.
     cluster.wait_for_fresh_price("gamma")
     return is_hidden
 
@@ -62,6 +61,21 @@ def test_reader_gets_updates_while_either_racing_thread_is_paused(cluster, host,
         wait_until(lambda: is_pause_hidden(cluster, daemon, thread_id), f"a pause of thread_id={thread_id} is hidden")
     wait_for_increase(cluster, "gamma", "receiver", "sequence")
     assert cluster.get_counter(host, role, "mirror_thread_updates") > 1000
+    assert cluster.get_counter("gamma", "reader", "gaps") == 0
+    assert cluster.get_counter("alpha", "publisher", "feed_gaps") == feed_gap_count
+
+
+@pytest.mark.parametrize("host, role", [("alpha", "publisher"), ("gamma", "receiver")])
+def test_back_to_back_pauses_of_the_racing_threads_cost_no_update(cluster, host, role):
+    """Each thread resumes with the backlog of its own pause while the other is paused."""
+    cluster.remove_standby()
+    daemon = start_racing_hosts(cluster, ("alpha",))[host, role]
+    feed_gap_count = cluster.get_counter("alpha", "publisher", "feed_gaps")
+    for thread_id in daemon.pid, find_thread_id(daemon, "furlong-mirror"), daemon.pid:
+        pause_thread(daemon.pid, thread_id, PAUSE_NS)
+    cluster.wait_for_fresh_price("gamma")
+    end_sequence = cluster.get_counter("gamma", "receiver", "sequence")
+    wait_until(lambda: cluster.get_counter("gamma", "reader", "sequence") > end_sequence, "the reader has caught up")
     assert cluster.get_counter("gamma", "reader", "gaps") == 0
     assert cluster.get_counter("alpha", "publisher", "feed_gaps") == feed_gap_count
 

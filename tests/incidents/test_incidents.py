@@ -6,6 +6,7 @@ import math
 import os
 import re
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -23,6 +24,7 @@ from support.loopback_cluster import TIMEOUT_SECONDS, LoopbackCluster, fetch_tex
 from support.namespaces import require_sandbox_command
 
 INCIDENT_SECONDS = 0.3
+OUTAGE_TRIGGER_PORT = 9
 MAX_AGE_NS = 50 * MILLISECOND_NS
 Event = dict[str, Any]
 
@@ -90,9 +92,17 @@ def pause_process(process: subprocess.Popen[bytes]) -> None:
     process.send_signal(signal.SIGCONT)
 
 
+def install_outage_rules() -> None:
+    """A datagram to OUTAGE_TRIGGER_PORT then disconnects its destination at once, whereas nft can be slow to start."""
+    rules = f"udp dport {OUTAGE_TRIGGER_PORT} add @hosts {{ ip daddr }};"
+    rules += " ip saddr @hosts ip protocol udp drop; ip daddr @hosts ip protocol udp drop;"
+    chain = f"chain input {{ type filter hook input priority 0; {rules} }};"
+    run_command(["nft", f"table ip outage {{ set hosts {{ type ipv4_addr; flags dynamic; }}; {chain} }}"])
+
+
 def disconnect_gamma() -> None:
-    rules = "ip saddr 127.0.0.3 ip protocol udp drop; ip daddr 127.0.0.3 ip protocol udp drop;"
-    run_command(["nft", f"table ip outage {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"])
+    with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as trigger:
+        trigger.sendto(b"", ("127.0.0.3", OUTAGE_TRIGGER_PORT))
     time.sleep(INCIDENT_SECONDS)
     run_command(["nft", "delete table ip outage"])
 
@@ -100,6 +110,8 @@ def disconnect_gamma() -> None:
 def run_incident(deployment: Deployment, cause: str) -> dict[str, Any]:
     """Runs in a sandbox."""
     run_command(["ip", "link", "set", "lo", "up"])
+    if cause == "host_link":
+        install_outage_rules()
     cluster = deployment.cluster
     try:
         deployment.start_daemons()

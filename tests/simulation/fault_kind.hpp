@@ -61,6 +61,7 @@ enum class FaultKind : std::uint8_t {
   kBooks,        // The feed has books of up to three levels. No seed draws it.
   kPartition,    // The stream is one of three partitions, and its feed defines symbols of the others. Nor this one.
   kExitSignals,  // The kernel reports each crash of a publisher to its host's server. Nor this one.
+  kFeedRepair,   // The sender of a UDP feed answers repair requests. Nor this one.
 };
 
 // clang-format off
@@ -72,9 +73,9 @@ inline constexpr auto kFaultKindNames = std::to_array<std::string_view>({
     "probe_faults", "gap_updates", "variable_messages", "rewinds", "handler_snapshots", "partial_snapshots",
     "untimed_heartbeats", "reported_losses", "different_ids", "different_times", "paused_standby", "constant_faults",
     "clean_failovers", "mirror", "conflation", "changing_subscriptions", "user_kinds", "wall_clock_steps",
-    "long_events", "shared_ports", "books", "partition", "exit_signals"});
+    "long_events", "shared_ports", "books", "partition", "exit_signals", "feed_repair"});
 // clang-format on
-static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kExitSignals) + 1);
+static_assert(kFaultKindNames.size() == static_cast<std::size_t>(FaultKind::kFeedRepair) + 1);
 
 class FaultKinds {
  public:

@@ -45,6 +45,24 @@ TEST_P(MixedFaultKinds, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaultKinds, testing::Range<std::uint64_t>(1, 201, 25));
 
+// No seed draws these kinds, so that each listed seed keeps its path.
+class MixedFaultKindsWithAddedKinds : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static void expect_no_violation(FaultKinds added_kinds) {
+    for (std::uint64_t seed = GetParam(); seed < GetParam() + 25; ++seed) {
+      FaultKinds kinds = draw_fault_kinds(seed);
+      kinds.insert(added_kinds);
+      const Outcome outcome = run_simulation(seed, kinds);
+      ASSERT_EQ(outcome.violation, "") << "seed=" << seed << "\n" << outcome.log;
+    }
+  }
+};
+
+TEST_P(MixedFaultKindsWithAddedKinds, SharedPortsKeepEveryPromise) { expect_no_violation({FaultKind::kSharedPorts}); }
+TEST_P(MixedFaultKindsWithAddedKinds, FeedRepairKeepsEveryPromise) { expect_no_violation({FaultKind::kFeedRepair}); }
+
+INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaultKindsWithAddedKinds, testing::Values(201, 226));
+
 TEST(Simulation, SeedReproducesRun) {
   const Outcome outcome = run_simulation(7);
   EXPECT_EQ(run_simulation(7).digest, outcome.digest);

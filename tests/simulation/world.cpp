@@ -47,6 +47,9 @@ World::World(const Random& generator, ClusterConfig cluster, bool allows_feed_ga
     host.step(0);
     if (config.hosts[index].is_publisher) feed_lines.emplace_back(FeedHandler::Context{truth, host, index, random});
   }
+  if (kinds.contains(kFeedRepair) && kinds.contains(kUdpFeed)) {
+    for (FeedLine& line : feed_lines) line.add_repair_path();
+  }
 }
 
 void World::write_log(const std::string& text) {

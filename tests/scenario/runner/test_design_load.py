@@ -50,6 +50,8 @@ missed_limit = pytest.mark.xfail(reason="design-load-limits", raises=AssertionEr
     [
         ("deployed", "local_arrival_worst_p999_ns", 50_000),
         ("deployed", "remote_arrival_worst_p999_ns", 200_000),
+        ("depth-of-book", "local_arrival_worst_p999_ns", 75_000),
+        ("depth-of-book", "remote_arrival_worst_p999_ns", 300_000),
         ("paused-daemons", "remote_arrival_worst_p999_ns", 200_000),
         ("many-streams", "stream_p999_ratio", 1.5),
         ("many-streams-opening", "stream_p999_ratio", 1.5),
