@@ -234,7 +234,7 @@ typedef struct FurlongPartitionState {
 // Only `stream` is required. Zero or NULL selects each other field's default.
 typedef struct FurlongSubscriberOptions {
   // The caller's sizeof(FurlongSubscriberOptions) and sizeof(FurlongHandler). Both structs grow only at their ends, and
-  // a field beyond the size counts as zero, so a binding may declare only the first fields. 0: the size in release 0.4.
+  // a field beyond the size counts as zero, so a binding may declare only the first fields. 0: the size in release 0.5.
   size_t struct_size;
   size_t handler_size;
   const char* stream;

@@ -273,6 +273,8 @@ class Subscriber {
   // Bit i of `partitions` selects partition i.
   void report_expiry(std::uint64_t partitions) noexcept;
   void repeat_changes(std::span<const InstrumentHandle> instruments) noexcept;
+  // For a client that waits in slices: sleep_interval_ns keeps updates from ending a sleep before this time.
+  [[nodiscard]] std::int64_t get_earliest_wake_ns() const noexcept;
 
   [[noreturn]] void throw_wrong_callback() const;
   [[noreturn]] static void throw_nested_poll();

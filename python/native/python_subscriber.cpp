@@ -211,7 +211,11 @@ bool PythonSubscriber::wait_until(std::span<PythonSubscriber* const> subscribers
       call_interpreter([&] { PyEval_RestoreThread(thread_state); });
     }
     if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-    if (has_work) return true;
+    // The end of a slice is no wake-up, so it must not shorten sleep_interval_ns.
+    const std::int64_t end_ns = get_time_ns();
+    const auto is_sleeping = [&](const Subscriber* instance) { return end_ns < instance->get_earliest_wake_ns(); };
+    if (has_work && (end_ns - now_ns < kSignalCheckIntervalNs || !std::ranges::all_of(instances, is_sleeping)))
+      return true;
   }
   return std::ranges::any_of(instances, &Subscriber::has_work);
 }

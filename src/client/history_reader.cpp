@@ -21,6 +21,7 @@ PollStep HistoryReader::replay_next(const SegmentView& view, detail::PollBatch& 
   // The program can have unsubscribed since the block was read.
   while (result == kUpdate && !table_.is_followed(batch.past_delivery.instrument.index))
     result = replay_->read_next(table_, batch);
+  is_at_recording_end_ = result == kAtEnd;
   if (result == kUpdate) {
     batch.is_event_end_due = batch.past_delivery.is_event_end;
     return PollStep::kPastUpdate;
@@ -39,10 +40,10 @@ PollStep HistoryReader::replay_next(const SegmentView& view, detail::PollBatch& 
   return PollStep::kDone;
 }
 
-bool HistoryReader::is_ahead_of(const SegmentView& view) const noexcept {
+bool HistoryReader::is_ahead_of(const SegmentView& view, bool accepts_lower_epoch) const noexcept {
   if (stage_ != Stage::kWaiting) return false;
   const std::optional<StreamState> head = view.read_head();
-  if (!head) return true;
+  if (!head || (head->epoch < position_.epoch && !accepts_lower_epoch)) return true;
   return head->epoch == position_.epoch && head->next_sequence <= position_.sequence;
 }
 

@@ -29,7 +29,9 @@ class HistoryReader {
                                              std::int64_t now_ns) noexcept;
 
   // True if a snapshot of `view` could precede start_after, and so repeat updates.
-  [[nodiscard]] bool is_ahead_of(const SegmentView& view) const noexcept;
+  [[nodiscard]] bool is_ahead_of(const SegmentView& view, bool accepts_lower_epoch) const noexcept;
+  // Whether the next poll can deliver more of it, without waiting for the recorder or the host.
+  [[nodiscard]] bool has_backlog() const noexcept { return is_reading() || (is_replaying() && !is_at_recording_end_); }
   // Empty once the history has ended.
   [[nodiscard]] std::optional<ReaderPosition> find_position() const noexcept {
     if (stage_ == Stage::kReplaying) return replay_->get_position();
@@ -55,6 +57,7 @@ class HistoryReader {
 
   InstrumentTable& table_;  // NOLINT(cppcoreguidelines-avoid-const-or-ref-data-members)
   std::unique_ptr<RecordingReplay> replay_;
+  bool is_at_recording_end_ = false;
   std::optional<std::int64_t> join_deadline_ns_;
   ReaderPosition position_;
   Stage stage_;

@@ -26,6 +26,7 @@ SubscriberImage make_subscriber_image(SubscriberCore& core) {
                         .prefixes = core.get_subscription().get_prefixes(),
                         .status = core.get_batch().status};
   image.options.prefixes = {};
+  image.options.recording = nullptr;
   image.options.starts_empty = core.get_table().is_filtered();
   for (const detail::SubscribedInstrument& instrument : core.get_table().get_instruments()) {
     image.is_listed.push_back(core.get_subscription().is_listed(static_cast<std::uint32_t>(image.symbols.size())));
@@ -99,6 +100,7 @@ PartitionedSubscriber::PartitionedSubscriber(SubscriberImage image, PartitionRul
   if (has_had_snapshot) forget_unsubscribed_gaps();
   for (SubscriberCore* const core : cores_) {
     core->get_subscription().follow_all_additions();
+    core->get_subscription().follow_prefixed_handles();
     core->get_status_tracker().continue_stale_period(image.stale_since_ns);
   }
   joining_ = 0;
@@ -206,8 +208,7 @@ void PartitionedSubscriber::subscribe_prefix(std::string_view text) {
 bool PartitionedSubscriber::has_pending_additions() const noexcept {
   return std::ranges::any_of(cores_, [&](SubscriberCore* core) {
     const detail::PollBatch& batch = core->get_batch();
-    return core->get_subscription().has_additions() ||
-           (has_partition(joining_, batch.partition) && batch.epoch == Epoch{});
+    return core->has_pending_additions() || (has_partition(joining_, batch.partition) && batch.epoch == Epoch{});
   });
 }
 

@@ -36,6 +36,8 @@ class SleepSchedule {
     next_sequence_ = next_sequence;
     sleep_end_ns_ = now_ns;
   }
+  // Updates do not end a sleep before this time.
+  [[nodiscard]] std::int64_t get_earliest_wake_ns() const noexcept { return earliest_wake_ns_; }
 
  private:
   std::int64_t min_interval_ns_;

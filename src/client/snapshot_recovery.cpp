@@ -19,13 +19,16 @@ bool is_segment_fresh(const SegmentView& view, std::int64_t max_age_ns, std::int
 
 }  // namespace
 
-std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& view, std::int64_t stale_duration_ns,
-                                                           std::int64_t now_ns) noexcept {
+bool SnapshotRecovery::can_accept_lower_epoch(const SegmentView& view, std::int64_t stale_duration_ns,
+                                              std::int64_t now_ns) const noexcept {
   // A wiped host can come back on a lower epoch whose publisher is the only one left. Its prices are true as well.
   // A backtest has the recorded epochs, in the order of their recordings.
-  const bool accepts_lower_epoch = !segment_.is_real_time() || (stale_duration_ns >= kLowerEpochDelayNs &&
-                                                                is_segment_fresh(view, batch_.max_age_ns, now_ns));
-  // It has also forgotten its feed position, so it can follow a publisher whose feed is late.
+  return !segment_.is_real_time() ||
+         (stale_duration_ns >= kLowerEpochDelayNs && is_segment_fresh(view, batch_.max_age_ns, now_ns));
+}
+
+std::optional<StreamState> SnapshotRecovery::take_snapshot(const SegmentView& view, bool accepts_lower_epoch) noexcept {
+  // A wiped host has forgotten its feed position, so it can follow a publisher whose feed is late.
   if (!has_new_segment_) segment_.prepare_snapshot(reader_.get_state());
   const bool is_behind = (has_new_segment_ || segment_.can_reset_repeat()) && segment_.is_behind_earlier_segments();
   if (subscription_.has_additions()) {
@@ -54,8 +57,8 @@ void SnapshotRecovery::resume_reading(const SegmentView& view, const StreamState
   batch_.gap = state.epoch == previous.epoch || is_continued
                    ? Gap{cause, previous.epoch, previous.next_sequence, state.next_sequence - 1}
                    : Gap{GapCause::kEpochChange, previous.epoch, previous.next_sequence, kUnknownSequence};
-  may_have_unreported_loss_ = std::exchange(has_added_instruments_, false) || has_new_segment_ ||
-                              state.epoch != previous.epoch || state.feed_gap.sequence != previous.feed_gap.sequence ||
+  may_have_unreported_loss_ = has_added_instruments_ || has_new_segment_ || state.epoch != previous.epoch ||
+                              state.feed_gap.sequence != previous.feed_gap.sequence ||
                               state.install_ring_position != previous.install_ring_position ||
                               state.invalidation_ring_position > previous.ring_position || snapshot_.has_lost_volume();
   has_new_segment_ = false;

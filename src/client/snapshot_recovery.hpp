@@ -37,10 +37,14 @@ class SnapshotRecovery {
   [[nodiscard]] bool has_used_segment() const noexcept { return !has_new_segment_ && batch_.epoch != Epoch{}; }
   void reserve(std::uint32_t max_instruments) { snapshot_.reserve(max_instruments); }
 
+  [[nodiscard]] bool can_accept_lower_epoch(const SegmentView& view, std::int64_t stale_duration_ns,
+                                            std::int64_t now_ns) const noexcept;
   // Copies the segment's table. If that succeeds, resume_reading must follow with the result.
-  [[nodiscard]] std::optional<StreamState> take_snapshot(const SegmentView& view, std::int64_t stale_duration_ns,
-                                                         std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::optional<StreamState> take_snapshot(const SegmentView& view, bool accepts_lower_epoch) noexcept;
   void resume_reading(const SegmentView& view, const StreamState& state, GapCause cause) noexcept;
+  // Whether take_snapshot has begun additions, from then until finish_additions, which precedes their snapshot event.
+  [[nodiscard]] bool has_added_instruments() const noexcept { return has_added_instruments_; }
+  void finish_additions() noexcept { has_added_instruments_ = false; }
 
   [[nodiscard]] bool is_addition_due(std::int64_t now_ns) const noexcept { return now_ns >= next_addition_ns_; }
   // True if it added instruments, and so set batch.snapshot.

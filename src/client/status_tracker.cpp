@@ -70,6 +70,10 @@ void StatusTracker::set_status(Status status, std::int64_t now_ns) noexcept {
   fresh_since_ns_ = kNoTimeNs;
 }
 
+std::int64_t StatusTracker::get_time_until_blind_ns(std::int64_t now_ns) const noexcept {
+  return kBlindTimeoutNs - (stale_since_ns_ != kNoTimeNs ? std::min(now_ns - stale_since_ns_, kBlindTimeoutNs) : 0);
+}
+
 Status StatusTracker::get_status(std::int64_t now_ns) const noexcept {
   if (now_ns <= batch_.fresh_until_ns) return Status::kLive;
   const bool is_timer_running = batch_.status != Status::kLive && stale_since_ns_ != kNoTimeNs;

@@ -40,6 +40,8 @@ class StatusTracker {
   // True if the subscriber has a backlog and is not live, except where stale would become blind.
   [[nodiscard]] bool is_catching_up(std::int64_t now_ns) const noexcept;
   [[nodiscard]] Status get_status(std::int64_t now_ns) const noexcept;
+  // While the reported status is kStale.
+  [[nodiscard]] std::int64_t get_time_until_blind_ns(std::int64_t now_ns) const noexcept;
   // Before the first poll: the subscriber that this one replaces has not been live since since_ns, or kNoTimeNs.
   void continue_stale_period(std::int64_t since_ns) noexcept { earlier_stale_since_ns_ = since_ns; }
   // When a poll first found the subscriber not live.

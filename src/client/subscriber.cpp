@@ -47,7 +47,7 @@ void Subscriber::attach_segments() {
 void Subscriber::adopt_partition_rule() {
   std::optional<PartitionRule> rule = partition_provider_->find_new_rule(batch_->clock());
   if (!rule || *rule == (core_ ? PartitionRule() : partitions_->get_rule())) return;
-  if (core_ && core_->get_options().recording) {
+  if (core_ && core_->get_options().recording && core_->has_pending_history()) {
     const std::string& stream = core_->get_options().stream;
     throw std::runtime_error("a recording has one partition, but stream=" + stream +
                              " has several; open a subscriber and a recording for each, as in " + stream + "+0");
@@ -137,6 +137,13 @@ std::int64_t Subscriber::get_poll_timeout_ns() const noexcept {
   return std::ranges::min(cores, {}, &SubscriberCore::get_poll_timeout_ns)->get_poll_timeout_ns();
 }
 
+std::int64_t Subscriber::get_earliest_wake_ns() const noexcept {
+  std::int64_t time_ns = INT64_MAX;
+  visit_cores(core_.get(), partitions_.get(),
+              [&](const SubscriberCore& core) { time_ns = std::min(time_ns, core.get_earliest_wake_ns()); });
+  return time_ns;
+}
+
 void Subscriber::throw_wrong_callback() const {
   throw std::invalid_argument(detail::describe_wrong_callback(batch_->is_conflating));
 }
@@ -157,7 +164,7 @@ void Subscriber::subscribe_prefix(std::string_view prefix) {
 }
 
 bool Subscriber::has_pending_additions() const noexcept {
-  return core_ ? core_->get_subscription().has_additions() : partitions_->has_pending_additions();
+  return core_ ? core_->has_pending_additions() : partitions_->has_pending_additions();
 }
 
 bool Subscriber::unsubscribe(std::string_view symbol) {

@@ -402,8 +402,10 @@ PollStep SubscriberCore::recover() noexcept {
   const StreamState previous = reader_.get_state();
   const std::int64_t start_ns = batch_.clock();
   const std::int64_t stale_duration_ns = batch_.status != Status::kLive ? now_ns_ - status_.get_stale_since_ns() : 0;
-  const std::optional<StreamState> state =
-      history_.is_ahead_of(*view) ? std::nullopt : recovery_.take_snapshot(*view, stale_duration_ns, start_ns);
+  const bool accepts_lower_epoch = recovery_.can_accept_lower_epoch(*view, stale_duration_ns, start_ns);
+  const std::optional<StreamState> state = history_.is_ahead_of(*view, accepts_lower_epoch)
+                                               ? std::nullopt
+                                               : recovery_.take_snapshot(*view, accepts_lower_epoch);
   publish_instruments();
   now_ns_ = batch_.clock();
   lateness_.record_snapshot_attempt(start_ns, now_ns_, state.has_value());
@@ -429,6 +431,7 @@ PollStep SubscriberCore::recover() noexcept {
 
 void SubscriberCore::finish_recovery() noexcept {
   gap_cause_.reset();
+  recovery_.finish_additions();
   publish_position();
   schedule_snapshot_event();
 }
@@ -550,6 +553,7 @@ detail::PendingWork SubscriberCore::get_pending_work() const noexcept {
 // It must not poll until a poll is empty: on a busy stream none is.
 bool SubscriberCore::update_pending_work(detail::PendingWork& work, std::size_t delivered_count) const noexcept {
   constexpr std::uint32_t kPollsBeforeCursorLoad = 16;
+  if (history_.has_backlog() && segment_.get_view()) return true;
   if (work.is_read) {
     work.change_count =
         std::min(work.change_count - std::min(work.change_count, delivered_count), get_pending_change_count());
@@ -605,6 +609,7 @@ SleepSchedule::Sleep SubscriberCore::plan_sleep(std::int64_t now_ns) noexcept {
   std::int64_t timeout_ns = get_poll_timeout_ns();
   if (expiry_.is_armed())
     timeout_ns = std::clamp(batch_.fresh_until_ns, now_ns - 1, now_ns + timeout_ns - 1) + 1 - now_ns;
+  if (batch_.status == Status::kStale) timeout_ns = std::min(timeout_ns, status_.get_time_until_blind_ns(now_ns));
   const std::optional<SegmentView>& view = segment_.get_view();
   if (!view) return {timeout_ns, std::nullopt};
   return sleep_schedule_.plan_sleep(*view, reader_.get_state().next_sequence, timeout_ns, now_ns);

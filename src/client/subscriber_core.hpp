@@ -66,6 +66,7 @@ class SubscriberCore {
   [[nodiscard]] bool is_spinning() const noexcept { return options_.wait_strategy == WaitStrategy::kSpin; }
   [[nodiscard]] bool has_new_records() const noexcept { return !gap_cause_ && reader_.has_new_records(); }
   [[nodiscard]] SleepSchedule::Sleep plan_sleep(std::int64_t now_ns) noexcept;
+  [[nodiscard]] std::int64_t get_earliest_wake_ns() const noexcept { return sleep_schedule_.get_earliest_wake_ns(); }
   void finish_sleep(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool check_for_work(std::int64_t now_ns) noexcept;
 
@@ -82,6 +83,11 @@ class SubscriberCore {
   void request_change(std::uint32_t handle) { changes_.request_change(handle); }
   [[nodiscard]] std::size_t get_pending_change_count() const noexcept { return changes_.get_pending_count(); }
 
+  [[nodiscard]] bool has_pending_additions() const noexcept {
+    return subscription_.has_additions() || recovery_.has_added_instruments();
+  }
+  // Whether updates from before the first snapshot are still to be delivered.
+  [[nodiscard]] bool has_pending_history() const noexcept { return history_.find_position().has_value(); }
   // apply_subscription must follow each change but add_prefix.
   [[nodiscard]] Subscription& get_subscription() noexcept { return subscription_; }
   void apply_subscription() noexcept;

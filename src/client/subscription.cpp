@@ -125,6 +125,12 @@ void Subscription::follow_all_additions() noexcept {
   finish_scan();
 }
 
+void Subscription::follow_prefixed_handles() noexcept {
+  for (std::uint32_t handle = 0; handle < table_.get_instrument_count(); ++handle) {
+    if (table_.get_followed_prefixes().has_prefix_of(table_.get_instruments()[handle].symbol)) table_.follow(handle);
+  }
+}
+
 // Lowers copied_end_id_ if the prefixes have max_entry_count candidates below it.
 std::vector<std::uint32_t> Subscription::find_step_ids(std::size_t max_entry_count) {
   const SymbolFingerprints& fingerprints = table_.get_fingerprints();

@@ -46,6 +46,8 @@ class Subscription {
   [[nodiscard]] std::vector<SymbolPattern> get_first_additions() const;
   // Precedes a snapshot of the whole table, which then includes the additions.
   void follow_all_additions() noexcept;
+  // Follows each handle that a followed prefix selects, also if its symbol has no definition. A snapshot must follow.
+  void follow_prefixed_handles() noexcept;
 
   enum class Progress : std::uint8_t { kAdded, kInProgress, kFailed };
   // For a table that is exact at ring_position. It copies at most max_entry_count entries for prefixes.

@@ -23,6 +23,16 @@ TEST_F(ChangingSubscription, AddedSymbolGetsItsStateWithoutAGap) {
   EXPECT_THAT(drain(), ElementsAre("update 5 BAC"));
 }
 
+TEST_F(ChangingSubscription, AdditionIsPendingWhileTheHostHasNoTable) {
+  host.restart_writer_without_table();
+  subscriber->subscribe_prefix("B");
+  EXPECT_THAT(drain(), ElementsAre("stale"));
+  EXPECT_TRUE(subscriber->has_pending_additions());
+  host.install_current_state();
+  log.after_event = [&](const std::string&) { EXPECT_FALSE(subscriber->has_pending_additions()); };
+  EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("snapshot 1:3 BAC", "live"));
+}
+
 TEST_F(ChangingSubscription, BacklogNeitherRepeatsATradeNorRestartsTheInstrument) {
   host.publish_batch({make_trade(1, 0, {7, 100}), define_symbol(1, "BAC"), make_trade(1, 0, {7, 20})});
   host.publish_quotes(2, 1000);

@@ -41,6 +41,17 @@ class Expiry : public SubscriberFixture {
   }
 };
 
+TEST_F(Expiry, LongSleepEndsWhenTheSubscriberBecomesBlind) {
+  Subscriber sleeper({.stream = "test", .wait_strategy = WaitStrategy::kSleep, .sleep_interval_ns = 60 * kSecondNs},
+                     std::make_unique<FixedSegmentProvider>(host.get_bytes()));
+  host.restart_writer_without_table();
+  log.subscriber = &sleeper;
+  const std::int64_t start_ns = get_time_ns();
+  for (sleeper.poll(log); log.lines.empty(); sleeper.poll(log)) sleeper.wait(30 * kSecondNs);
+  EXPECT_THAT(log.lines, ElementsAre("blind"));
+  EXPECT_LT(get_time_ns() - start_ns, 20 * kSecondNs);
+}
+
 TEST_F(Expiry, ChangeThatExpiresInItsCallbackIsRepeatedAfterStaleAndLive) {
   subscribe_sleeping(true);
   host.publish_quotes(0, 1);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "client/recording_replay.hpp"
 #include "client/subscriber_fixture.hpp"
 #include "support/expected_failure.hpp"
 #include "support/partitioned_host.hpp"
@@ -376,6 +377,39 @@ TEST_F(Partitions, HandlesOutliveAChangeOfTheRuleWhichIsAGap) {
     EXPECT_EQ(subscriber->get_fresh_quote({0}), quote);
     EXPECT_TRUE(subscriber->get_fresh_quote({1}));
   }
+}
+
+TEST_F(Partitions, PrefixedInstrumentThatAChangeOfTheRuleUndefinesIsListed) {
+  start_host();
+  subscribe({.prefixes = {"BA"}, .conflate = true});
+  host.set_rule(PartitionRule(2, {"H"}));
+  host.list_symbol("AAPL");
+  host.join_all_partitions();
+  const std::vector<std::string> events = run_for(40 * kMillisecondNs);
+  EXPECT_THAT(events, Contains(testing::MatchesRegex("0 snapshot .* BAC")));
+  EXPECT_THAT(events, Contains(HasSubstr("0 change BAC")));
+}
+
+TEST_F(Partitions, SubscriberThatHasReplayedARecordingOutlivesAChangeOfTheRule) {
+  struct EmptyReplay : RecordingReplay {
+    Result read_next(InstrumentTable&, detail::PollBatch&) noexcept override { return Result::kAtEnd; }
+    [[nodiscard]] ReaderPosition get_position() const noexcept override { return position; }
+    ReaderPosition position;
+  };
+  struct EmptyRecording : Recording {
+    [[nodiscard]] std::unique_ptr<RecordingReplay> start_replay(const std::string&,
+                                                                const ReaderPosition& start_after) const override {
+      auto replay = std::make_unique<EmptyReplay>();
+      replay->position = start_after;
+      return replay;
+    }
+  };
+  start_host(PartitionRule());
+  const ReaderPosition position{host.get_epoch(0).get_epoch(), 8};
+  EXPECT_THAT(subscribe({.start_after = position, .recording = std::make_shared<EmptyRecording>()}), Contains("live"));
+  start_host();
+  EXPECT_EQ(run_for(40 * kMillisecondNs).back(), "live");
+  EXPECT_TRUE(is_fresh("XOM"));
 }
 
 TEST_F(Partitions, SymbolThatTwoSegmentsHadKeepsBothHandlesAcrossAChangeOfTheRule) {

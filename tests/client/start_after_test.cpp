@@ -118,10 +118,41 @@ TEST_F(StartAfter, ContinuesAcrossAFailoverOnlyFromAPositionThatTheNewEpochHas) 
   } handler;
   subscriber->poll_pending(handler);
   EXPECT_THAT(handler.positions, ElementsAre(ReaderPosition{epoch, 4}, ReaderPosition{{2}, 5}));
-  for (const ReaderPosition& position : {ReaderPosition{epoch, 5}, ReaderPosition{{7}, 5}}) {
-    EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = position}),
-                ElementsAre("gap epoch_change 6..", "snapshot 2:5 IBM", "live"));
+  for (const ReaderPosition& position : {ReaderPosition{epoch, 5}, ReaderPosition{{1, 7}, 3}}) {
+    EXPECT_THAT(
+        subscribe({.symbols = {"IBM"}, .start_after = position}),
+        ElementsAre("gap epoch_change " + std::to_string(position.sequence + 1) + "..", "snapshot 2:5 IBM", "live"));
   }
+}
+
+TEST_F(StartAfter, WaitsForAHostThatHasNotReachedThePositionsEpoch) {
+  const Epoch epoch = get_position(0).epoch;
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = {{2}, 4}}), IsEmpty());
+  EXPECT_THAT(drain_after(2 * kSecondNs), ElementsAre("blind"));
+  SegmentWriter& writer = host.get_writer();
+  writer.continue_in_epoch({2}, {{epoch, 4}}, {0, -kNoTimeNs, 0}, test_time_ns);
+  for (int count = 0; count < 2; ++count) writer.append_update(make_quote(0, 0, {}), test_time_ns);
+  writer.commit();
+  EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("update 5 IBM not_fresh", "snapshot 2:5 IBM", "live"));
+}
+
+TEST_F(StartAfter, HostThatStaysLiveInAnEarlierEpochIsAGap) {
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = {{7}, 5}}), IsEmpty());
+  test_time_ns += kSecondNs / 2;
+  host.publish_heartbeat();
+  EXPECT_THAT(drain(), ElementsAre("gap epoch_change 6..", "snapshot 1:3 IBM", "live"));
+}
+
+TEST(LongHistory, IsDeliveredByOneCallOfPollPending) {
+  TestHost host({.max_instruments = 8, .ring_slots = 32'768, .max_age_ns = kMillisecondNs});
+  host.publish(define_symbol(0, "IBM"));
+  host.publish_quotes(0, 20'000);
+  Subscriber subscriber(
+      {.stream = "test", .clock = &get_test_time_ns, .start_after = {host.get_epoch().get_epoch(), 1}},
+      host.make_provider());
+  EventLog log{.subscriber = &subscriber};
+  EXPECT_EQ(subscriber.poll_pending(log), 20'000U);
+  EXPECT_EQ(log.lines.back(), "live");
 }
 
 TEST_F(StartAfter, LongHistoryTakesSeveralPollsAndSurvivesANewSegmentAndAnException) {

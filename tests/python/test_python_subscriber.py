@@ -612,6 +612,19 @@ def test_wait_with_a_long_sleep_interval_returns_on_work(publisher, tmp_path):
     assert furlong.get_time_ns() - start_ns < TIMEOUT_NS / 2
 
 
+def test_wait_keeps_a_sleep_interval_that_is_longer_than_its_signal_checks(publisher, tmp_path):
+    interval_ns = 200_000_000
+    with furlong.Subscriber("python", directory=tmp_path, sleep_interval_ns=interval_ns) as subscriber:
+        subscriber.poll()
+        start_ns = furlong.get_time_ns()
+        for _ in range(4):
+            publisher.publish(make_quote(IBM_ID, 1, 2))
+            subscriber.wait(TIMEOUT_NS)
+            assert subscriber.poll() == 1
+            subscriber.poll()  # It finds the end of the ring.
+        assert furlong.get_time_ns() - start_ns >= 2 * interval_ns
+
+
 def test_wait_for_any_releases_the_gil_and_returns_on_work(publisher, tmp_path):
     options = {"directory": tmp_path, "sleep_interval_ns": TIMEOUT_NS, "max_age_ns": 2 * TIMEOUT_NS}
     subscribers = [furlong.Subscriber("python", [symbol], **options) for symbol in ("BAC", "IBM")]

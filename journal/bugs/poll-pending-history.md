@@ -1,0 +1,13 @@
+# `poll_pending` left most of a restart's backlog
+
+**Found by** an independent model-run test: `poll_pending_leaves_history.py`.
+
+**Symptom.** With `start_after`, one call delivered 4,080 of 80,000 updates. A program that polls from a timer was then lapped.
+
+**Cause.** The call ended after 16 polls if a gap was pending or a snapshot had been taken. Both hold while the history is read.
+
+**Fix.** It continues while the ring's history or a recording has more.
+
+**Test.** `LongHistory.IsDeliveredByOneCallOfPollPending`.
+
+**Cost.** The first call with a recording takes as long as its replay. `poll` and `read_batch` stay bounded.
