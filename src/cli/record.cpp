@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <filesystem>
 #include <future>
@@ -68,6 +69,39 @@ std::vector<RecordOptions> divide_by_partition(const RecordOptions& options) {
   return parts;
 }
 
+// The files that --overwrite replaces besides those of `parts`: a backtest of the path would play them too.
+class OtherPartitionFiles {
+ public:
+  // Throws std::runtime_error before any file has changed.
+  OtherPartitionFiles(const RecordOptions& options, const std::vector<RecordOptions>& parts) {
+    const RecordingOptions& recording = options.recording;
+    if (get_whole_stream_name(options.segment.stream) != options.segment.stream) return;
+    for (const RecordOptions& part : parts) {
+      if (parts.size() > 1 && !recording.is_rotated())
+        static_cast<void>(check_existing_output(part.recording.path, recording.should_overwrite));
+    }
+    const std::filesystem::path directory = std::filesystem::absolute(recording.path).parent_path();
+    if (!recording.should_overwrite || !std::filesystem::is_directory(directory)) return;
+    for (std::uint32_t index = 0; index <= kMaxPartitionCount; ++index) {
+      const std::string path = index == kMaxPartitionCount ? recording.path : get_partition_name(recording.path, index);
+      const std::vector<std::string> old_paths = find_old_files(path);
+      const auto has_path = [&](const RecordOptions& part) { return part.recording.path == path; };
+      if (old_paths.empty() || std::ranges::any_of(parts, has_path)) continue;
+      locks_.push_back(lock_parts(path));
+      paths_.insert(paths_.end(), old_paths.begin(), old_paths.end());
+    }
+  }
+
+  void remove_files() {
+    for (const std::string& path : paths_) std::filesystem::remove(path);
+    locks_.clear();
+  }
+
+ private:
+  std::vector<FileDescriptor> locks_;
+  std::vector<std::string> paths_;
+};
+
 struct RuleChange : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
@@ -102,10 +136,13 @@ class RuleCheck {
 // Reports to the service manager what every recorder has reported.
 class RecorderGroup {
  public:
-  explicit RecorderGroup(std::size_t recorder_count) : is_alive_(recorder_count), starting_count_(recorder_count) {}
+  RecorderGroup(std::size_t recorder_count, OtherPartitionFiles other_files)
+      : other_files_(std::move(other_files)), is_alive_(recorder_count), starting_count_(recorder_count) {}
 
   void report_start() {
-    if (--starting_count_ == 0) notifier_.send_state("READY=1");
+    if (--starting_count_ != 0) return;
+    other_files_.remove_files();
+    notifier_.send_state("READY=1");
   }
   void report_liveness(std::size_t index) {
     const std::scoped_lock lock(mutex_);
@@ -126,6 +163,7 @@ class RecorderGroup {
 
  private:
   const std::atomic<bool>& is_stop_requested_ = install_stop_handler();
+  OtherPartitionFiles other_files_;
   ServiceNotifier notifier_;
   std::mutex mutex_;
   std::vector<bool> is_alive_;  // Since the last report.
@@ -209,7 +247,7 @@ void run_record(const RecordOptions& arguments) {
   RecordOptions options = arguments;
   resolve_segment_selection(options.segment);
   std::vector<RecordOptions> parts = divide_by_partition(options);
-  RecorderGroup group(parts.size());
+  RecorderGroup group(parts.size(), OtherPartitionFiles(options, parts));
   try {
     record_parts(parts, group);
   } catch (const RuleChange&) {

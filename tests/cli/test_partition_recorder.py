@@ -32,3 +32,20 @@ def test_recorder_starts_before_its_host_and_exits_when_the_partitions_change(op
     options.run_command("convert", recording_path, options.directory / "2.csv")
     symbols = {line.split(",")[1] for line in (options.directory / "2.csv").read_text().splitlines()[1:]} - {""}
     assert len(symbols) > 100 and all("N" <= symbol < "T" for symbol in symbols)
+
+
+def test_overwrite_replaces_every_partition_and_a_refusal_creates_none(options):
+    options.start_cluster()
+    path = options.directory / "day.rec"
+    arguments = ["record", path, "--config", options.config_path, "--host", "gamma"]
+
+    def list_names():
+        return sorted(file.name for file in options.directory.glob("day.rec*"))
+
+    for extra_arguments, indexes in [([], range(4)), (["--overwrite", "ZZ0"], [3])]:
+        recorder = options.start_command(*arguments, *extra_arguments)
+        wait_until(lambda: list_names() == [f"day.rec+{index}" for index in indexes], "these files exist")
+        recorder.terminate()
+        recorder.wait(30)
+    assert "exists" in options.run_command(*arguments, expected_status=1).stderr
+    assert list_names() == ["day.rec+3"]

@@ -133,6 +133,17 @@ TEST_F(ResumedRecording, OfAQuietSymbolContinuesAtTheCrashedRecordersPosition) {
   EXPECT_EQ(decode_paths({stream_.get_path() + ".*"}).updates.back().payload_words, trade.payload_words);
 }
 
+// The ring can be lapped in the time that the state of many books takes to decode.
+TEST_F(ResumedRecording, FindsItsPositionBeforeItBuildsTheState) {
+  const PartEnd end = read_part_end(first_part_).value_or(PartEnd{});
+  ASSERT_TRUE(end.read_table);
+  EXPECT_EQ(end.symbols.get_position().sequence, stream_.get_subscriber().get_sequence());
+  EXPECT_EQ(end.symbols.find_id(make_symbol("SYM0")), 0U);
+  EXPECT_FALSE(end.symbols.get_state(0).has_valid(kQuoteValid));
+  std::filesystem::remove(first_part_);  // As a compression does.
+  EXPECT_EQ(end.read_table().get_state(0).quote, stream_.get_reader_state().at("SYM0").quote);
+}
+
 TEST_F(ResumedRecording, InvalidSubscriptionChangesNoFile) {
   EXPECT_THROW(stream_.start_recorder({std::string(30, 'A')}), std::invalid_argument);
   EXPECT_EQ(find_parts(stream_.get_path()).size(), 1U);

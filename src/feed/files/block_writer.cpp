@@ -17,10 +17,10 @@ BlockWriter::BlockWriter(std::string_view magic, std::int64_t start_time_ns) : h
   std::ranges::copy(magic, header_.magic.begin());
 }
 
-void BlockWriter::resume_from(const MarketTable& table, std::uint32_t previous_block_checksum) {
-  table_ = table;
+void BlockWriter::resume_from(MarketTable table) {
+  table_ = std::move(table);
   table_.apply_entry(make_freshness_marker(false));
-  header_.previous_block_checksum = previous_block_checksum;
+  write_keyframe();
 }
 
 void BlockWriter::begin_file(OutputFile& output, std::uint32_t part_number) {
@@ -31,7 +31,7 @@ void BlockWriter::begin_file(OutputFile& output, std::uint32_t part_number) {
   header_.checksum = compute_header_checksum(header_);
   output.append_value(header_);
   keyframe_offset_ = output.get_size();
-  if (is_continuation || header_.previous_block_checksum != 0) write_keyframe();
+  if (is_continuation) write_keyframe();
 }
 
 void BlockWriter::append_block(const TraceBuffer& entries) {

@@ -16,8 +16,13 @@ class BlockWriter {
   BlockWriter(std::string_view magic, std::int64_t start_time_ns);
 
   void set_content(const RecordedContent& content) noexcept { header_.content = content; }
-  // Before the first file: it continues the part whose entries give `table`, and whose last block has that checksum.
-  void resume_from(const MarketTable& table, std::uint32_t previous_block_checksum);
+  // Before the first file: it continues the part whose last block has this checksum. resume_from follows begin_file.
+  void set_previous_part(std::uint32_t last_block_checksum) noexcept {
+    header_.previous_block_checksum = last_block_checksum;
+  }
+  // Writes the opening keyframe. `table` is the state at the end of the previous part.
+  void resume_from(MarketTable table);
+  [[nodiscard]] const MarketTable& get_table() const noexcept { return table_; }
   // Every file but the first opens with a keyframe. `output` must stay valid until finish_file returns.
   void begin_file(OutputFile& output, std::uint32_t part_number = 0);
   // Writes one block of 1 to kMaxBlockEntryCount entries, after a keyframe if one is due.

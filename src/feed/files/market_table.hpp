@@ -52,8 +52,15 @@ class MarketTable {
     if (entry.kind != UpdateKind::kDefinition || !has_former_symbols()) return apply_entry(entry);
     entry.flags |= apply_update(entry).flags & (detail::kUnknownStatusFlag | detail::kUnknownVolumeFlag);
   }
+  // apply_entry for a table that needs only its symbols and its position, which is several times faster with books.
+  void apply_symbols(const Update& entry) {
+    if (is_marker(entry.kind) || entry.kind == UpdateKind::kDefinition) return apply_special(entry);
+    ++entry_count_;
+    add_id(entry.instrument_id);
+  }
   void prefetch_entry(const Update& entry) const noexcept {
     if (entry.instrument_id < states_.size()) __builtin_prefetch(&states_[entry.instrument_id], 1);
+    user_values_.get_books().prefetch_row(entry.instrument_id, entry.kind);
   }
   void reserve_instruments(std::uint32_t instrument_count) {
     states_.reserve(instrument_count);

@@ -12,8 +12,10 @@ namespace furlong {
 
 namespace {
 
+constexpr UpdateKind kComparisonMarker{255};  // Only in the queue, as a block of its own.
+
 SubscriberOptions set_start(SubscriberOptions options, const std::optional<PartEnd>& previous_end) {
-  options.start_after = previous_end ? previous_end->table.get_position() : ReaderPosition{};
+  options.start_after = previous_end ? previous_end->symbols.get_position() : ReaderPosition{};
   return options;
 }
 
@@ -35,20 +37,25 @@ Recorder::Recorder(SubscriberOptions subscriber_options, const RecordingOptions&
       start_time_ns_(subscriber_.get_time_ns()),
       output_(options_, options.read_wall_clock(), std::move(lock), resumed_) {
   if (resumed_) {
-    position_ = resumed_->table.get_position();
-    id_count_ = resumed_->table.get_instrument_count();
+    position_ = resumed_->symbols.get_position();
+    id_count_ = resumed_->symbols.get_instrument_count();
     append_entry(0, make_freshness_marker(false));  // It tells `furlong events` when this run started.
   }
   const BlockedSignals blocked_signals;
-  writing_ = std::async(std::launch::async, [this, position = position_] { write_blocks(position); });
+  writing_ = std::async(std::launch::async, &Recorder::write_blocks, this, position_,
+                        resumed_ ? std::exchange(resumed_->read_table, nullptr) : nullptr);
 }
 
-void Recorder::write_blocks(const ReaderPosition& start_position) try {
+void Recorder::write_blocks(const ReaderPosition& start_position,
+                            const std::function<MarketTable()>& read_resumed_table) try {
+  if (read_resumed_table) output_.resume_from(read_resumed_table());
   TradeFilter trades(start_position, [this](const TraceBuffer& entries) { output_.write_block(entries); });
   std::size_t unflushed_count = 0;
   for (TraceBlock block; queue_.pop_block(block);) {
     if (!options_.is_trades_only) {
-      if (!block.updates.empty()) output_.write_block(block.get_buffer());
+      if (block.updates.empty()) continue;
+      block.updates.front().kind == kComparisonMarker ? write_comparison(block.times_ns.front())
+                                                      : output_.write_block(block.get_buffer());
       continue;
     }
     trades.add_entries(block.get_buffer());
@@ -62,6 +69,32 @@ void Recorder::write_blocks(const ReaderPosition& start_position) try {
 } catch (...) {
   queue_.close(std::current_exception());
   throw;
+}
+
+// The first snapshot of a resumed run needs no entries, unless the earlier run had other symbols.
+void Recorder::submit_comparison(const Snapshot& snapshot) {
+  compared_table_ = copy_table(snapshot);
+  submit_block();
+  append_entry(poll_time_ns_, {.kind = kComparisonMarker});
+  submit_block();
+}
+
+void Recorder::write_comparison(std::int64_t time_ns) {
+  const MarketTable table = std::exchange(compared_table_, std::nullopt).value_or(MarketTable());
+  TraceBlock block;
+  const auto append_to_block = [&](const Update& entry) {
+    if (block.updates.size() == kMaxBlockEntryCount) {
+      output_.write_block(block.get_buffer());
+      block.resize(0);
+    }
+    block.append(time_ns, entry);
+  };
+  if (!output_.get_table().has_same_valid_fields(table)) {
+    table.emit_snapshot(append_to_block, GapCause::kHostRecovery);
+  } else if (output_.get_table().get_position() != table.get_position()) {
+    append_to_block(make_position_marker(kPositionMarker, table.get_position()));
+  }
+  if (!block.updates.empty()) output_.write_block(block.get_buffer());
 }
 
 std::size_t Recorder::poll() {
@@ -175,12 +208,12 @@ void Recorder::on_update(const Update& update, const Delivery& delivery) {
     continue_event(entry);
   }
   if (resumed_) [[unlikely]]
-    resumed_->table.apply_entry(entry);
+    resumed_->symbols.apply_symbols(entry);
 }
 
 std::uint32_t Recorder::choose_id(InstrumentHandle instrument) {
   const std::optional<Symbol> symbol = resumed_ ? Symbol::parse(subscriber_.get_symbol(instrument)) : std::nullopt;
-  const std::optional<std::uint32_t> resumed_id = symbol ? resumed_->table.find_id(*symbol) : std::nullopt;
+  const std::optional<std::uint32_t> resumed_id = symbol ? resumed_->symbols.find_id(*symbol) : std::nullopt;
   return resumed_id ? *resumed_id : id_count_++;
 }
 
@@ -230,7 +263,6 @@ void Recorder::on_gap(const Gap& gap) {
     ++position_.sequence;
     const std::uint64_t missing_count = gap.feed_gap.next_sequence - gap.feed_gap.first_missing_sequence;
     append_entry(poll_time_ns_, make_feed_gap(0, std::clamp<std::uint64_t>(missing_count, 1, kMaxRecordedGapSize)));
-    if (resumed_) resumed_->table.apply_entry(block_.updates.back());
   }
 }
 
@@ -245,12 +277,13 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   }
   const bool is_first = totals_.snapshot_count++ == 0;
   if (!is_first && !gap_cause_ && snapshot.changed_instruments.empty()) return;
+  if (resumed_ && !gap_cause_) {
+    options_.is_trades_only ? record_position({snapshot.epoch, snapshot.sequence}) : submit_comparison(snapshot);
+    position_ = {snapshot.epoch, snapshot.sequence};
+    return resumed_.reset();
+  }
   if (resumed_) {
-    const bool is_continued =
-        !gap_cause_ && (options_.is_trades_only || resumed_->table.has_same_valid_fields(copy_table(snapshot)));
     resumed_.reset();
-    if (is_continued) return record_position({snapshot.epoch, snapshot.sequence});
-    gap_cause_ = gap_cause_.value_or(GapCause::kHostRecovery);  // Without a gap, the earlier run had other symbols.
     recorded_ids_.clear();
     id_count_ = 0;
   } else if (is_first) {

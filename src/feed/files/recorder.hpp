@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <future>
 #include <optional>
 
@@ -70,11 +71,15 @@ class Recorder {
   void slew_clock();
   void submit_full_block();
   void submit_block();
-  void write_blocks(const ReaderPosition& start_position);
+  void write_blocks(const ReaderPosition& start_position, const std::function<MarketTable()>& read_resumed_table);
+  void submit_comparison(const Snapshot& snapshot);
+  void write_comparison(std::int64_t time_ns);
 
   RecordingOptions options_;
-  // Until the first snapshot: the state that an earlier run's entries and this one's give.
+  // Until the first snapshot: the symbols that an earlier run's entries and this one's give. Only the writing thread
+  // has their state, because the ring would be lapped while that is decoded.
   std::optional<PartEnd> resumed_;
+  std::optional<MarketTable> compared_table_;  // The first snapshot's, which submit_comparison passes to that thread.
   Subscriber subscriber_;
   // These are on the subscriber's clock.
   std::int64_t start_time_ns_;                    // Entry time 0.

@@ -27,6 +27,21 @@ std::optional<PartEnd> find_previous_end(const RecordingOptions& options) {
   return (dropped_flags & RecordedContent::kSelectedSymbols) != 0 ? std::nullopt : end;
 }
 
+std::vector<std::string> find_old_files(const std::string& path) {
+  std::vector<std::string> old_paths;
+  if (read_part_number(path) == 0U) old_paths.push_back(path);
+  for (const auto& [part_number, part_path] : find_parts(path)) {
+    if (has_unsupported_compression(part_path)) {
+      throw std::runtime_error(part_path +
+                               ": --overwrite cannot verify that this file is a part of the recording, because it "
+                               "reads only gzip and zstd; move or remove the file");
+    }
+    const bool is_part = read_part_number(part_path) == part_number || is_unwritten_part(part_path);
+    if (is_part && check_existing_output(part_path, true)) old_paths.push_back(part_path);
+  }
+  return old_paths;
+}
+
 RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,
                                  const std::optional<PartEnd>& previous_end)
     : options_(std::move(options)),
@@ -39,35 +54,27 @@ RecordingOutput::RecordingOutput(RecordingOptions options, std::int64_t start_ti
                              "(--supervise, --rotate-size or --rotate-interval) continues after a restart");
   }
   writer_.set_content(options_.content);
-  if (previous_end) writer_.resume_from(previous_end->table, previous_end->last_block_checksum);
+  if (previous_end) writer_.set_previous_part(previous_end->last_block_checksum);
   open_next_file();
 }
 
-// Removes the old recording in both of its forms, but no other file that only has the name of a part.
-void RecordingOutput::remove_old_files() const {
-  const auto parts = find_parts(options_.path);
-  for (const auto& [part_number, path] : parts) {
-    if (!has_unsupported_compression(path)) continue;
-    throw std::runtime_error(path +
-                             ": --overwrite cannot verify that this file is a part of the recording, because it reads "
-                             "only gzip and zstd; move or remove the file");
-  }
-  if (!options_.is_rotated()) {
-    static_cast<void>(check_existing_output(options_.path, true));  // A refusal must precede the first removal.
-  } else if (read_part_number(options_.path) == 0U) {
-    std::filesystem::remove(options_.path);
-  }
-  for (const auto& [part_number, path] : parts) {
-    const bool is_part = read_part_number(path) == part_number || is_unwritten_part(path);
-    if (is_part && check_existing_output(path, true)) std::filesystem::remove(path);
-  }
+void RecordingOutput::resume_from(MarketTable table) {
+  writer_.resume_from(std::move(table));
+  file_->flush();
+  initial_size_ = file_->get_size();
 }
 
 // Sets part_number_ to precede the next part's. That replaces the highest part if it is unwritten, because it can be
 // the only evidence of the numbers of archived parts. Returns the start time, which follows the last part's end even if
 // the wall clock has stepped back, because parts that overlap cannot be read together.
 std::int64_t RecordingOutput::prepare_files(std::int64_t start_time_ns) {
-  if (options_.should_overwrite) remove_old_files();
+  if (options_.should_overwrite) {
+    // A refusal must precede the first removal. OutputFile replaces a single file, and never leaves its path empty.
+    if (!options_.is_rotated()) static_cast<void>(check_existing_output(options_.path, true));
+    for (const std::string& path : find_old_files(options_.path)) {
+      if (options_.is_rotated() || path != options_.path) std::filesystem::remove(path);
+    }
+  }
   if (!options_.is_rotated()) return start_time_ns;
   for (auto parts = find_parts(options_.path); !parts.empty(); parts.erase(std::prev(parts.end()))) {
     const auto& [part_number, path] = *parts.rbegin();

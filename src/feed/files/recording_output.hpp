@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "feed/files/block_writer.hpp"
 #include "feed/files/instrument_id_map.hpp"
@@ -33,10 +34,14 @@ struct RecordingOptions {
 // The end of an earlier run, if the next part can continue it. The caller holds lock_parts.
 [[nodiscard]] std::optional<PartEnd> find_previous_end(const RecordingOptions& options);
 
+// The files that --overwrite removes: the recording at `path` in both of its forms, but no other file that only has the
+// name of a part. Throws std::runtime_error if one cannot be verified.
+[[nodiscard]] std::vector<std::string> find_old_files(const std::string& path);
+
 // The files of one recording. Every failure throws std::runtime_error.
 class RecordingOutput {
  public:
-  // With previous_end, the entries must continue that state.
+  // With previous_end, resume_from must precede the entries, which continue that state.
   RecordingOutput(RecordingOptions options, std::int64_t start_time_ns, FileDescriptor lock,
                   const std::optional<PartEnd>& previous_end);
   RecordingOutput(const RecordingOptions& options, std::int64_t start_time_ns)
@@ -44,6 +49,10 @@ class RecordingOutput {
 
   // Entry time 0, in ns since the Unix epoch.
   [[nodiscard]] std::int64_t get_start_time_ns() const noexcept { return start_time_ns_; }
+  // Writes the opening keyframe, with the result of PartEnd::read_table.
+  void resume_from(MarketTable table);
+  // The state that the entries so far give.
+  [[nodiscard]] const MarketTable& get_table() const noexcept { return writer_.get_table(); }
   // Passes the block to the kernel, in the next file if a limit has been reached.
   void write_block(const TraceBuffer& entries);
   // Ends the last file, and synchronizes all with the disk.
@@ -51,7 +60,6 @@ class RecordingOutput {
 
  private:
   [[nodiscard]] bool is_rotation_due(std::int64_t time_ns) const noexcept;
-  void remove_old_files() const;
   [[nodiscard]] std::int64_t prepare_files(std::int64_t start_time_ns);
   void open_next_file();
   void close_file();

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <memory>
 #include <stdexcept>
 #include <utility>
 
@@ -30,6 +31,18 @@ std::optional<std::uint32_t> parse_part_number(const std::filesystem::path& path
       suffix.find_first_not_of("0123456789", 1) != std::string::npos)
     return std::nullopt;
   return std::stoul(suffix.substr(1));
+}
+
+MarketTable read_table(Trace& trace) {
+  constexpr std::size_t kPrefetchDistance = 16;
+  MarketTable table;
+  for (TraceBlock block; read_block(trace, block, kMaxBlockEntryCount);) {
+    for (std::size_t index = 0; index < block.updates.size(); ++index) {
+      table.prefetch_entry(block.updates[std::min(index + kPrefetchDistance, block.updates.size() - 1)]);
+      table.apply_entry(block.updates[index]);
+    }
+  }
+  return table;
 }
 
 }  // namespace
@@ -121,13 +134,18 @@ std::optional<PartEnd> read_part_end(const std::string& path) try {
   const std::int64_t duration_ns = compute_scheduled_time_ns(file.find_end_time_ns(), file.get_start_time_ns());
   // If the last keyframe is incomplete, the second time leads to the one before it.
   for (const std::int64_t time_ns : {kMaxScheduledTimeNs, duration_ns}) {
-    BlockFileTrace trace(ByteStream({path}), {});
-    trace.skip_toward(time_ns);
+    const auto open_trace = [&] {
+      auto trace = std::make_shared<BlockFileTrace>(ByteStream({path}), FileOptions{});
+      trace->skip_toward(time_ns);
+      return trace;
+    };
+    const auto trace = open_trace();
     PartEnd end;
-    end.content = trace.get_content();
-    visit_trace(trace, [&](std::int64_t /*time_ns*/, const Update& entry) { end.table.apply_entry(entry); });
-    end.last_block_checksum = trace.get_last_block_checksum();
-    if (end.last_block_checksum != 0 && end.table.get_position().epoch != Epoch{}) return end;
+    end.content = trace->get_content();
+    visit_trace(*trace, [&](std::int64_t /*time_ns*/, const Update& entry) { end.symbols.apply_symbols(entry); });
+    end.last_block_checksum = trace->get_last_block_checksum();
+    end.read_table = [second_trace = open_trace()] { return read_table(*second_trace); };
+    if (end.last_block_checksum != 0 && end.symbols.get_position().epoch != Epoch{}) return end;
   }
   return std::nullopt;
 } catch (const std::runtime_error&) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -38,7 +39,9 @@ namespace furlong {
 
 // What the next part needs to continue a part.
 struct PartEnd {
-  MarketTable table;
+  MarketTable symbols;  // It has only those and the position: see apply_symbols.
+  // The whole state, which can take longer than the host's ring lasts. Call it once; it throws std::runtime_error.
+  std::function<MarketTable()> read_table;
   std::uint32_t last_block_checksum = 0;
   RecordedContent content;
 };
