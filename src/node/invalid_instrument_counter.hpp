@@ -9,8 +9,9 @@
 
 namespace furlong {
 
-// Counts the instruments of a segment that the feed has to restate. Reading an entry costs the writer a cache miss, so
-// a complete one is read again only after something that can invalidate it.
+// Counts the instruments of a segment that the feed has to restate, or whose feed event has been open for three
+// counts. Reading an entry costs the writer a cache miss, so a complete one is read again only after something that can
+// invalidate it.
 class InvalidInstrumentCounter {
  public:
   // Empty if the segment has no table, or the count raced with its writer.
@@ -24,7 +25,13 @@ class InvalidInstrumentCounter {
   void on_entry(std::uint32_t instrument_id, const InstrumentState& entry);
   bool on_update(const Record& record, const detail::FeedGapMark& feed_gap) noexcept;
 
+  [[nodiscard]] bool is_in_stalled_event(const InstrumentState& entry) const noexcept {
+    return stalled_event_sequence_ != 0 && entry.sequence >= stalled_event_sequence_;
+  }
+
   StreamState checkpoint_;
+  std::uint64_t open_event_sequence_ = 0;                       // At the last count.
+  std::uint64_t stalled_event_sequence_ = 0;                    // The same, if the count before it had that event too.
   std::vector<bool> is_complete_;                               // By id.
   std::unordered_map<std::uint32_t, InstrumentState> entries_;  // The others, during a count.
 };

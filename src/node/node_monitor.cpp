@@ -199,8 +199,8 @@ void NodeMonitor::check_completeness() {
   counters_[kInvalidInstruments].set(*invalid_count);
   if (was_complete && *invalid_count != 0) {
     get_logger()->warn(
-        "instruments are invalid after a feed gap or an invalid update, until the feed restates them: "
-        "invalid_instruments={}",
+        "instruments are invalid after a feed gap or an invalid update, until the feed restates them, or are in a "
+        "feed event that no update has ended: invalid_instruments={}",
         *invalid_count);
   } else if (!was_complete && *invalid_count == 0) {
     get_logger()->info("every instrument is valid again");

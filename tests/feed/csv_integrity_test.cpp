@@ -37,6 +37,27 @@ class CsvIntegrity : public testing::Test {
   std::vector<std::string> warnings_;
 };
 
+TEST_F(CsvIntegrity, RangesUnderOneHeaderAreRefusedAlsoWithoutTheirLastColumns) {
+  const std::string rows =
+      "1,A,quote,1,,,,,,\n1,B,quote,1,,,,,,\n3,A,quote,3,,,,,,\n5,B,quote,5,,,,,,\n9,A,quote,9,,,,,,\n";
+  const std::string first = cut_range(rows, 2, 4);
+  const std::string second = cut_range(rows, 8);
+  const auto remove_last_columns = [](const std::string& csv) {
+    std::string result;
+    std::istringstream lines(csv);
+    for (std::string line; std::getline(lines, line);)
+      result += line.substr(0, line.rfind(',', line.rfind(',') - 1)) + "\n";
+    return result;
+  };
+  const std::string joined = first + second.substr(second.find('\n') + 1);
+  for (const std::string& csv : {joined, remove_last_columns(joined)})
+    EXPECT_THAT([&] { decode_bytes(csv); }, throws_error("cannot be merged or appended"));
+  const std::vector paths{directory_.write_file("first", remove_last_columns(first)),
+                          directory_.write_file("second", remove_last_columns(second))};
+  EXPECT_THAT([&] { decode_paths(paths); }, throws_error("cannot be merged or appended"));
+  EXPECT_EQ(compute_state(decode_paths({paths[1]}).updates).at("B").quote.bid_price, 5 * kPriceScale);
+}
+
 TEST_F(CsvIntegrity, MergeKeepsTheInvalidFieldsOfADefinition) {
   for (const char* other : {"0,B,quote,1,,,,,,\n", "0,A,quote,1,,,,,,\n"}) {
     EXPECT_EQ(merge_rows({other, "1,A,definition,,,18,,,,\n1,A,quote,2,,,,,,\n"}).at("A").valid_fields,

@@ -76,6 +76,17 @@ TEST_F(DbnEvent, OrdersEndItOnlyWithTheirFlag) {
   EXPECT_THAT(list_event_times(decode_trace(open_bytes(builder_.get_bytes(), {.book_depth = 2}))), ElementsAre(0, 3));
 }
 
+TEST_F(DbnEvent, WithSeveralSourceTimesIsWholeInItsCsv) {
+  add_order(builder_, 'R', 0, 0, 0);
+  add_order(builder_, 'A', 100, 0x80, 0);
+  add_order(builder_, 'T', 100, 0, 1);
+  add_order(builder_, 'C', 100, 0x80, 3);
+  const TraceBlock expected = decode_trace(open_bytes(builder_.get_bytes(), {.book_depth = 2}));
+  const TraceBlock actual = decode_trace(open_bytes(encode_trace(expected, write_csv_feed), {.book_depth = 2}));
+  EXPECT_EQ(actual.times_ns, expected.times_ns);
+  EXPECT_EQ(actual.updates, expected.updates);
+}
+
 TEST_F(DbnEvent, BookBeforeATradeDoesNotReplaceTheLaterOneOfItsOrders) {
   DbnBuilder orders(3, {});
   add_order(orders, 'R', 0, 0, 0);

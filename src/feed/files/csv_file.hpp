@@ -41,6 +41,12 @@ inline constexpr std::array<std::string_view, 18> kCsvColumnNames{
 // Those of the column update_flags.
 inline constexpr std::uint8_t kCsvFlags = kEndOfEventFlag | kRefreshFlag | kRefreshInEventFlag;
 
+// On a row that is no refresh: it plays with the last row of its event, which has a later time.
+inline constexpr std::uint8_t kCsvDeferredFlag = kRefreshInEventFlag;
+// The payload of the first row of a file with scheduled times, which must not follow another file's rows.
+inline constexpr std::string_view kCsvStartPayload = "start";
+inline constexpr std::size_t kMaxCsvEventRowCount = 1U << 16U;  // No more rows are deferred.
+
 inline constexpr std::array<std::string_view, 3> kCsvSideNames{"", "buy", "sell"};
 
 // A symbol that starts with one of these is written after an apostrophe, which keeps a spreadsheet from evaluating it.

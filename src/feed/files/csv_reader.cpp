@@ -62,6 +62,7 @@ class CsvTrace final : public BufferedTrace {
     defer_error([&] {
       for (const Row& row : std::span(batch_).first(resolved_count)) emit_row(row);
     });
+    if (batch_.empty() || error_) emit_deferred_rows();
     return !batch_.empty() || error_;
   }
 
@@ -74,9 +75,30 @@ class CsvTrace final : public BufferedTrace {
 
   void emit_row(const Row& row) {
     if (!options_.csv.keep_row_order) check_order(row);
+    const std::uint8_t flags = row.update.flags & kCsvFlags;
+    if (flags != kCsvDeferredFlag && deferred_rows_.empty()) [[likely]]
+      return emit_updates(row, get_clock_time_ns(row));
+    deferred_rows_.push_back(row);
+    if (flags == kCsvDeferredFlag) deferred_rows_.back().update.flags &= ~kCsvDeferredFlag;
+    if ((flags & (kCsvDeferredFlag | kEndOfEventFlag)) != kCsvDeferredFlag ||
+        deferred_rows_.size() == kMaxCsvEventRowCount)
+      emit_deferred_rows();
+  }
+
+  void emit_deferred_rows() {
+    std::int64_t time_ns = std::numeric_limits<std::int64_t>::min();
+    for (const Row& row : deferred_rows_) time_ns = std::max(time_ns, get_clock_time_ns(row));
+    for (const Row& row : deferred_rows_) emit_updates(row, time_ns);
+    deferred_rows_.clear();
+  }
+
+  [[nodiscard]] std::int64_t get_clock_time_ns(const Row& row) const noexcept {
+    return row.scheduled_time_ns.value_or(row.is_opening ? std::min(start_time_ns_, change_time_ns_)
+                                                         : row.update.source_time_ns);
+  }
+
+  void emit_updates(const Row& row, std::int64_t time_ns) {
     const Update& update = row.update;
-    const std::int64_t time_ns = row.scheduled_time_ns.value_or(
-        row.is_opening ? std::min(start_time_ns_, change_time_ns_) : update.source_time_ns);
     if (row.needs_definition && update.kind != UpdateKind::kDefinition)
       emit_definition(time_ns, make_definition(update.instrument_id, update.source_time_ns, row.symbol), update);
     emit_update(time_ns, update);
@@ -106,6 +128,8 @@ class CsvTrace final : public BufferedTrace {
     const std::size_t header_count = table_.get_repeated_header_count();
     const bool follows_other_file = std::exchange(checked_header_count_, header_count) != header_count;
     if (follows_other_file && (row.scheduled_time_ns || opens_with_state(row.update))) throw_merge_error();
+    const bool follows_other_rows = std::exchange(has_rows_, true) || follows_other_file;
+    if (follows_other_rows && table_.has_text(kPayload, kCsvStartPayload)) throw_merge_error();
     row.is_opening = is_opening_;
     if (!is_opening_) return row;
     // A recording does not have the time of a symbol's change.
@@ -188,7 +212,8 @@ class CsvTrace final : public BufferedTrace {
 
   [[noreturn]] void throw_merge_error() const {
     table_.get_file().throw_error(fmt::format(
-        "this CSV cannot be merged or appended to another: line {} restates a value or has scheduled_time_ns, as in "
+        "this CSV cannot be merged or appended to another: line {} restates a value, has scheduled_time_ns or has the "
+        "payload \"start\", as in "
         "the CSV of a recording, a binary feed file or a range, which cannot show whether updates are missing before "
         "it; name the recordings or the original inputs in one command instead, write ranges as binary feed files, "
         "or join the pieces of a split file under one header",
@@ -224,6 +249,8 @@ class CsvTrace final : public BufferedTrace {
   CsvRowParser parser_;
   SymbolIndex symbols_;
   std::vector<Row> batch_;
+  std::vector<Row> deferred_rows_;  // From one with kCsvDeferredFlag on.
+  bool has_rows_ = false;
   bool is_opening_ = true;
   std::size_t symbol_row_count_ = 0;  // Of the opening.
   bool has_stated_start_ = false;

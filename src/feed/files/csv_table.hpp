@@ -34,6 +34,11 @@ class CsvTable {
   [[nodiscard]] std::size_t get_repeated_header_count() const noexcept { return repeated_header_count_; }
 
   [[nodiscard]] bool has_column(CsvColumn column) const noexcept { return get_index(column).has_value(); }
+  // For a column that the row need not use, so it never throws.
+  [[nodiscard]] bool has_text(CsvColumn column, std::string_view text) const noexcept {
+    const auto index = get_index(column);
+    return index && rows_.get_field(*index) == text;
+  }
   // A missing column is empty, unless the header has an unknown name, which may be its misspelling. A field that the
   // file ends in is an error, unless it is a status, of which none is a prefix of another.
   [[nodiscard]] std::string_view get_text(CsvColumn column) const {

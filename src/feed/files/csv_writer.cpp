@@ -2,10 +2,12 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <optional>
 #include <stdexcept>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "feed/files/csv_file.hpp"
 #include "feed/files/market_table.hpp"
@@ -101,7 +103,7 @@ class CsvWriter {
       if (!detail::continues_event(update)) end_last_event();
     });
     flush_definition();
-    flush_row();
+    flush_rows();
     if (row_count_ == 0) write_header();
     output_.commit();
     return row_count_;
@@ -112,6 +114,7 @@ class CsvWriter {
     Symbol symbol;
     Update update;
     std::int64_t scheduled_time_ns;
+    bool is_first;  // Of the file.
   };
 
   void write_update(std::int64_t scheduled_time_ns, const Update& update) {
@@ -172,8 +175,8 @@ class CsvWriter {
   void end_last_event() noexcept {
     if (pending_definition_) {
       end_event(*pending_definition_);
-    } else if (last_row_) {
-      end_event(last_row_->update);
+    } else if (!event_rows_.empty()) {
+      end_event(event_rows_.back().update);
     }
   }
 
@@ -185,7 +188,9 @@ class CsvWriter {
   void write_row(const Symbol& symbol, const Update& update) {
     // An opening state must name each of its symbols, and a refresh with an earlier time would define its symbol too
     // early. A definition that only another kind of row implies can end its event.
+    // The first row may need its payload for kCsvStartPayload.
     if (pending_definition_ && pending_definition_->symbol == symbol &&
+        !(row_count_ == 0 && is_user_kind(update.kind)) &&
         ((update.flags & kRefreshFlag) == 0 ? !detail::continues_event(*pending_definition_)
                                             : pending_definition_->source_time_ns <= update.source_time_ns) &&
         (pending_definition_->flags & ~update.flags & kRefreshFlag) == 0)
@@ -199,21 +204,37 @@ class CsvWriter {
       has_scheduled_times_ |= opens_with_state(update);
       write_header();
     }
-    flush_row();
-    last_row_ = {symbol, update, scheduled_time_ns_};
-    ++row_count_;
+    if (!event_rows_.empty() &&
+        (!detail::continues_event(event_rows_.back().update) ||
+         event_rows_.back().scheduled_time_ns != scheduled_time_ns_ || event_rows_.size() == kMaxCsvEventRowCount)) {
+      flush_rows();
+    }
+    event_rows_.push_back({symbol, update, scheduled_time_ns_, row_count_++ == 0});
   }
 
-  void flush_row() {
-    if (!last_row_) return;
-    const auto& [symbol, update, scheduled_time_ns] = *last_row_;
+  // Without scheduled times, a later source time would end the event.
+  void flush_rows() {
+    const auto is_later = [](const Row& row, const Row& next) {
+      return next.update.source_time_ns > row.update.source_time_ns;
+    };
+    const bool is_deferred =
+        !has_scheduled_times_ && std::ranges::adjacent_find(event_rows_, is_later) != event_rows_.end();
+    for (const Row& row : event_rows_) format_row(row, is_deferred && &row != &event_rows_.back());
+    event_rows_.clear();
+  }
+
+  void format_row(const Row& row, bool is_deferred) {
+    const auto& [symbol, update, scheduled_time_ns, is_first] = row;
     row_.clear();
     fmt::format_to(fmt::appender(row_), FMT_COMPILE("{},{},"), update.source_time_ns,
                    symbol == Symbol{} ? "" : format_symbol(symbol));
     auto column = static_cast<std::size_t>(format_values(update, row_));
-    while (column++ != static_cast<std::size_t>(CsvColumn::kUpdateFlags)) row_.push_back(',');
+    for (; column != static_cast<std::size_t>(CsvColumn::kPayload); ++column) row_.push_back(',');
+    if (is_first && has_scheduled_times_) row_.append(kCsvStartPayload);
+    row_.push_back(',');
     const bool is_refresh_in_event = (update.flags & kRefreshFlag) != 0 && detail::has_continuing_flags(update);
-    const int flags = update.flags & (is_refresh_in_event ? kCsvFlags : kCsvFlags & ~kRefreshInEventFlag);
+    const int flags = (update.flags & (is_refresh_in_event ? kCsvFlags : kCsvFlags & ~kRefreshInEventFlag)) |
+                      (is_deferred ? kCsvDeferredFlag : 0);
     if (flags != kEndOfEventFlag) fmt::format_to(fmt::appender(row_), FMT_COMPILE("{}"), flags);
     if (has_scheduled_times_) fmt::format_to(fmt::appender(row_), FMT_COMPILE(",{}"), scheduled_time_ns);
     row_.push_back('\n');
@@ -225,7 +246,7 @@ class CsvWriter {
   MarketTable table_;
   SymbolIndex symbols_{kMaxFeedInstruments};  // As the reader will have them.
   std::optional<Update> pending_definition_;  // It needs no row if the next row has its symbol.
-  std::optional<Row> last_row_;               // It is written once it is known whether it ends its event.
+  std::vector<Row> event_rows_;               // The last rows, which are of one event and one scheduled time.
   fmt::memory_buffer row_;
   std::uint64_t row_count_ = 0;
   std::int64_t scheduled_time_ns_ = 0;  // Of the current update, on the trace's own clock.
