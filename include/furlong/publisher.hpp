@@ -72,9 +72,9 @@ class Publisher {
   // a sequenced feed it states nothing, and only polls.
   void publish_heartbeat(std::int64_t arrival_time_ns, std::int64_t feed_time_ns = kNoFeedTime) noexcept;
 
-  // States that this handler lacks updates, which no jump in a sequence shows. This publisher never uses a table from
-  // before the call again. In a sequenced feed, another one whose handler has not called it may supply its own prices.
-  // A loss that a message states is better an update of the kind kFeedGap in that message, which nothing undoes.
+  // States that the feed lost updates that no jump in a sequence will show. With a sequenced feed, every reader gets a
+  // feed gap, also if this publisher is a standby, and no host that has had it takes an earlier table again. To let
+  // another publisher supply a lost message, skip its sequence instead.
   void publish_feed_gap() noexcept;
 
   // Does the periodic work without a heartbeat. Returns whether there was any.

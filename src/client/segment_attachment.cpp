@@ -147,7 +147,7 @@ bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
   if (state.epoch == Epoch{}) return false;
   if (is_new_generation(state)) return true;
   const FeedPosition position = state.get_feed_position();
-  return !is_earlier(position, version_.position) &&
+  return !is_earlier(position, version_.position) && !state.get_version().lacks_loss_of(version_) &&
          (!needs_later_origin(position.session_id, version_.position) || get_age_ns(state, replacement_ns_) < 0);
 }
 

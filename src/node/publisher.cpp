@@ -19,8 +19,7 @@ const HostConfig& find_handler_host(const ClusterConfig& config, const std::stri
       config.path +
       R"(: a linked feed handler cannot probe its source's clock, so the [feed] table needs either max_clock_error, )"
       R"(the most by which that clock can be ahead of this host's, or age_from = "arrival", which hides upstream delays; )"
-      "see docs/publishing.md. When upgrading from 0.3, also see CHANGELOG.md for publish_feed_gap in a sequenced "
-      "feed");
+      "see docs/publishing.md");
 }
 
 }  // namespace
@@ -79,12 +78,6 @@ class Publisher::Implementation : public PublisherNode {
   }
 
   void publish_feed_gap() noexcept {
-    if (is_sequenced_ && get_host().get_context().config.count_publishers() > 1 &&
-        !std::exchange(is_loss_logged_, true)) {
-      get_logger()->warn(
-          "publish_feed_gap states only this handler's loss, which another publisher may supply; put a loss that every "
-          "handler has into its message, as an update of the kind kFeedGap");
-    }
     static_cast<void>(admit_call([](FeedAdmission& admission, std::int64_t now_ns) {
       admission.report_loss(now_ns);
       return PublishResult::kAccepted;
@@ -106,7 +99,6 @@ class Publisher::Implementation : public PublisherNode {
   std::uint64_t next_sequence_ = 1;
   bool is_sequenced_ = false;
   bool is_refusal_logged_ = false;
-  bool is_loss_logged_ = false;
 };
 
 Publisher::Publisher(const PublisherOptions& options) {

@@ -22,7 +22,8 @@ bool is_valid_status(const StatusMessage& status) noexcept {
   const auto& [continuations, times, generation] = status.epoch_start;
   if (!is_valid_time(times.first_origin_time_ns) || !is_valid_time(times.clock_shift_ns) ||
       !is_valid_feed_time(status.feed_mark.feed_time_ns) ||
-      std::max({generation, status.feed_generation, status.highest_generation}) >= kMaxSequence ||
+      std::max({generation, status.feed_generation, status.highest_generation, status.coverage.stated_loss.sequence,
+                status.coverage.stated_loss.count}) >= kMaxSequence ||
       std::ranges::any_of(continuations,
                           [](const Continuation& entry) { return entry.first_sequence >= kMaxSequence; })) {
     return false;

@@ -34,6 +34,8 @@ class StateTable {
   void apply(std::span<const Update> updates) noexcept;
   // A handler's snapshot has followed the last feed gap.
   void mark_handler_snapshot() noexcept { state_.coverage.lacks_snapshot = 0; }
+  // The table has no value from before `stated_loss`.
+  void include_stated_loss(const StatedLoss& stated_loss) noexcept { state_.coverage.stated_loss = stated_loss; }
 
  private:
   friend class SegmentView;  // The sink of SegmentView::copy_table:

@@ -66,13 +66,27 @@ inline constexpr std::int64_t kFeedTimeJitterNs = 5 * kMillisecondNs;
   return is_unsequenced_session(session_id) && session_id != replaced.session_id && !is_empty(replaced);
 }
 
+// Identifies a handler's report that updates are missing although no jump shows it. Zeros: there has been none.
+struct StatedLoss {
+  std::uint64_t sequence = 0;  // The updates precede this message.
+  std::uint64_t count = 0;     // Of the reports at that sequence. A snapshot there can lie between two of them.
+
+  friend auto operator<=>(const StatedLoss&, const StatedLoss&) = default;
+};
+
 // Which of two states is the later one. Each reset of the feed raises the generation.
 struct StateVersion {
   std::uint64_t generation = 0;
   FeedPosition position;
+  StatedLoss stated_loss{};
 
   [[nodiscard]] constexpr bool may_replace(const StateVersion& current) const noexcept {
-    return generation != current.generation ? generation > current.generation : !is_earlier(position, current.position);
+    if (generation != current.generation) return generation > current.generation;
+    return !is_earlier(position, current.position) && !lacks_loss_of(current);
+  }
+  [[nodiscard]] constexpr bool lacks_loss_of(const StateVersion& other) const noexcept {
+    return generation == other.generation && position.session_id == other.position.session_id &&
+           stated_loss < other.stated_loss;
   }
 };
 
@@ -80,8 +94,17 @@ struct StateVersion {
 struct FeedCoverage {
   std::uint64_t lacks_snapshot = 0;  // 1 if no handler's snapshot has followed the last feed gap.
   std::uint64_t complete_from = 0;   // The feed sequence after that gap, or 0 if there is none.
+  // The last one that its feed gaps account for. A table with a lower one can have wrong values, so this sorts first.
+  StatedLoss stated_loss{};
 
-  friend auto operator<=>(const FeedCoverage&, const FeedCoverage&) = default;
+  [[nodiscard]] bool has_snapshot_at_loss() const noexcept {
+    return lacks_snapshot == 0 && complete_from != 0 && complete_from == stated_loss.sequence;
+  }
+  friend bool operator==(const FeedCoverage&, const FeedCoverage&) = default;
+  friend auto operator<=>(const FeedCoverage& left, const FeedCoverage& right) noexcept {
+    return std::tie(right.stated_loss, left.lacks_snapshot, left.complete_from) <=>
+           std::tie(left.stated_loss, right.lacks_snapshot, right.complete_from);
+  }
 };
 
 }  // namespace furlong

@@ -22,7 +22,7 @@ namespace furlong {
 static_assert(std::endian::native == std::endian::little);
 
 inline constexpr std::uint64_t kSegmentMagic = 0x4745'5347'4C52'5546;  // "FURLGSEG"
-inline constexpr std::uint32_t kSegmentFormatVersion = 6;
+inline constexpr std::uint32_t kSegmentFormatVersion = 7;
 inline constexpr std::uint64_t kMinRingSlots = 16;
 inline constexpr std::uint64_t kMaxRingSlots = std::uint64_t{1} << 28U;
 inline constexpr std::uint32_t kMaxInstrumentLimit = (1U << kIndexKeyBits) - 2;

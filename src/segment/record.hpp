@@ -8,6 +8,7 @@
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/detail/feed_event.hpp"
 #include "furlong/update.hpp"
+#include "segment/feed_order.hpp"
 #include "segment/line_group.hpp"
 
 namespace furlong {
@@ -62,11 +63,14 @@ using detail::set_feed_step;
   return difference == 0;
 }
 
-[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence,
-                                            std::uint64_t next_sequence) noexcept {
-  Update update{.kind = UpdateKind::kFeedGap};
-  update.payload_words = {first_missing_sequence, next_sequence, 0};
+[[nodiscard]] inline Update make_gap_update(std::uint64_t first_missing_sequence, std::uint64_t next_sequence,
+                                            const StatedLoss& stated_loss = {}) noexcept {
+  Update update{.kind = UpdateKind::kFeedGap, .source_time_ns = static_cast<std::int64_t>(stated_loss.count)};
+  update.payload_words = {first_missing_sequence, next_sequence, stated_loss.sequence};
   return update;
+}
+[[nodiscard]] inline StatedLoss get_stated_loss(const Update& gap_update) noexcept {
+  return {gap_update.payload_words[2], static_cast<std::uint64_t>(gap_update.source_time_ns)};
 }
 
 [[nodiscard]] inline bool is_control(UpdateKind kind) noexcept { return kind >= kHeartbeatRecord; }

@@ -45,7 +45,9 @@ struct StreamPosition {
     partial_feed_sequence = position.next_sequence;
     partial_update_count = position.partial_update_count;
   }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {feed_generation, get_feed_position()}; }
+  [[nodiscard]] StateVersion get_version() const noexcept {
+    return {feed_generation, get_feed_position(), coverage.stated_loss};
+  }
 
   // Every update of the stream must be passed here, in order.
   void apply_event_step(const Update& update, std::uint64_t sequence) noexcept {

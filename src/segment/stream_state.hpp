@@ -83,7 +83,7 @@ struct StreamState : StreamPosition {
       instrument_count = std::max<std::uint64_t>(instrument_count, update.instrument_id + std::uint64_t{1});
     } else if (update.kind == UpdateKind::kFeedGap) {
       feed_gap = {record.sequence};
-      coverage = {1, update.feed_gap.next_sequence};
+      coverage = {1, update.feed_gap.next_sequence, std::max(coverage.stated_loss, get_stated_loss(update))};
       set_feed_position({feed_session_id, coverage.complete_from});
     } else if (update.kind == kClockBoundRecord) {
       clock_bound = std::bit_cast<ClockBound>(update.payload_words);

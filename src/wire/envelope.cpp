@@ -86,6 +86,7 @@ void EnvelopeWriter::seal_datagram(std::span<std::byte> datagram, std::size_t fi
   }
   WireHeader header = header_;
   header.type = read_unaligned<MessageType>(datagram, offsetof(WireHeader, type));
+  header.format_version = get_supported_version(header.type);
   header.flags = read_unaligned<std::uint16_t>(datagram, offsetof(WireHeader, flags));
   header.body_size = static_cast<std::uint16_t>(fixed_size - sizeof(WireHeader));
   std::memcpy(datagram.data(), &header, offsetof(WireHeader, epoch));
@@ -103,8 +104,9 @@ EnvelopeReader::EnvelopeReader(const EnvelopeOptions& options)
 bool EnvelopeReader::has_expected_header(std::span<const std::byte> datagram) const noexcept {
   if (datagram.size() < sizeof(WireHeader)) return false;
   const auto header = read_unaligned<WireHeader>(datagram);
-  return header.magic == kWireMagic && header.format_version == kWireFormatVersion && header.stream_id == stream_id_ &&
-         header.partition == partition_ && sizeof(WireHeader) + header.body_size <= datagram.size();
+  return header.magic == kWireMagic && header.format_version == get_supported_version(header.type) &&
+         header.stream_id == stream_id_ && header.partition == partition_ &&
+         sizeof(WireHeader) + header.body_size <= datagram.size();
 }
 
 EnvelopeStatus EnvelopeReader::verify_datagram(std::span<const std::byte> datagram) noexcept {
@@ -115,7 +117,9 @@ EnvelopeStatus EnvelopeReader::verify_datagram(std::span<const std::byte> datagr
       return EnvelopeStatus::kForeign;
     }
     if (!has_valid_checksum(datagram)) return EnvelopeStatus::kMalformed;
-    if (get_format_version(datagram) != kWireFormatVersion) return EnvelopeStatus::kOtherVersion;
+    if (get_format_version(datagram) !=
+        get_supported_version(read_unaligned<MessageType>(datagram, offsetof(WireHeader, type))))
+      return EnvelopeStatus::kOtherVersion;
     return datagram.size() >= sizeof(WireHeader) && read_unaligned<WireHeader>(datagram).partition != partition_
                ? EnvelopeStatus::kForeign
                : EnvelopeStatus::kMalformed;

@@ -17,7 +17,8 @@
 namespace furlong {
 
 inline constexpr std::uint16_t kWireMagic = 0x4C46;  // "FL"
-inline constexpr std::uint8_t kWireFormatVersion = 6;
+inline constexpr std::uint8_t kWireFormatVersion = 7;
+inline constexpr std::uint8_t kLiveFeedFormatVersion = 6;  // Users write senders of their own.
 
 enum class MessageType : std::uint8_t {
   kLive = 1,
@@ -38,6 +39,10 @@ enum class MessageType : std::uint8_t {
   kFeedRepairRequest,
   kFeedRepairStatus,
 };
+
+[[nodiscard]] constexpr std::uint8_t get_supported_version(MessageType type) noexcept {
+  return type < MessageType::kFeedRecords ? kWireFormatVersion : kLiveFeedFormatVersion;
+}
 
 // Only the live feed has a flag. A receiver ignores an unknown one, unless it is one of these.
 inline constexpr std::uint16_t kRequiredFlagsMask = 0xFF00;

@@ -62,13 +62,14 @@ struct ChunkHeader {
   std::uint64_t checksum = 0;  // With a base_sequence: of the entries that it settles, the omitted ones included.
 
   static auto tie_fields(auto& chunk) noexcept {
-    static_assert(sizeof(StreamPosition) == 120, "append each new field to this list");
+    static_assert(sizeof(StreamPosition) == 136, "append each new field to this list");
     auto& state = chunk.position;
     return std::tie(chunk.header, chunk.first_instrument_id, chunk.end_instrument_id, chunk.base_sequence,
                     chunk.checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
                     state.feed_session_id, state.feed_sequence_offset, state.feed_gap.sequence, state.instrument_count,
                     state.former_symbol_count, state.coverage.lacks_snapshot, state.coverage.complete_from,
-                    state.partial_feed_sequence, state.partial_update_count, state.open_event_sequence);
+                    state.partial_feed_sequence, state.partial_update_count, state.open_event_sequence,
+                    state.coverage.stated_loss.sequence, state.coverage.stated_loss.count);
   }
 };
 
@@ -117,7 +118,7 @@ enum class ProbePurpose : std::uint8_t {
 inline constexpr std::int64_t kLossReportIntervalNs = 10'000'000;
 
 // A probe or a request has at least this many bytes and a status has no more, so a forged source amplifies nothing.
-inline constexpr std::size_t kMinRequestSize = 384;
+inline constexpr std::size_t kMinRequestSize = 416;
 
 // Its epoch is the one that the host follows. Its payload is zeros, up to kMinRequestSize.
 struct ProbeMessage {
@@ -168,7 +169,7 @@ struct StatusMessage {
   std::array<std::uint8_t, 6> padding{};
 
   static auto tie_fields(auto& status) noexcept {
-    static_assert(sizeof(StatusMessage) == 368, "append each new field to this list");
+    static_assert(sizeof(StatusMessage) == 384, "append each new field to this list");
     auto& [first, second, third, fourth] = status.epoch_start.continuations;
     return std::tie(
         status.header, status.route, status.reason, status.is_fresh, status.padding, status.flags, status.cookie,
@@ -180,9 +181,13 @@ struct StatusMessage {
         status.feed_mark.is_late, status.feed_mark.repeated_delay_ms, first.previous_epoch, first.first_sequence,
         second.previous_epoch, second.first_sequence, third.previous_epoch, third.first_sequence, fourth.previous_epoch,
         fourth.first_sequence, status.epoch_start.times.first_origin_time_ns, status.epoch_start.times.clock_shift_ns,
-        status.epoch_start.feed_generation);
+        status.epoch_start.feed_generation, status.coverage.stated_loss.sequence, status.coverage.stated_loss.count);
   }
 };
+
+[[nodiscard]] inline StateVersion get_version(const StatusMessage& status) noexcept {
+  return {status.feed_generation, status.feed_position, status.coverage.stated_loss};
+}
 
 // The fields of the StatusMessage with which a server refuses a request.
 struct Refusal {
@@ -213,8 +218,8 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
-static_assert(kFixedSize<StatusMessage> == 368 && kFixedSize<RequestMessage> == 528);
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 224 && kFixedSize<ProbeMessage> == 112);
+static_assert(kFixedSize<StatusMessage> == 384 && kFixedSize<RequestMessage> == 528);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 
 // A pseudorandom value for each (seed, index).

@@ -205,7 +205,7 @@ TEST_F(LinkedFeedTest, RestartUnderTheSameSessionStartIsAConflictUntilALaterSess
   expect_failover_without_a_gap();
 }
 
-TEST_F(LinkedFeedTest, LocalLossOfEveryHandlerOutlastsTheNextSequence) {
+TEST_F(LinkedFeedTest, StatedFeedGapOutlastsTheNextSequence) {
   open_session(100);
   for (Publisher& publisher : publishers_) publisher.publish_feed_gap();
   publish_message({make_trade(0, 0, {100, 1})});
@@ -300,14 +300,13 @@ TEST_F(LinkedFeedTest, MessageThatOneHandlerSkipsCostsReadersNoField) {
   }
 }
 
-TEST_F(LinkedFeedTest, LocalLossOfOnlyTheStandbyCostsReadersNoGap) {
+TEST_F(LinkedFeedTest, StatedLossOfOnlyTheStandbyIsAFeedGap) {
   open_session(100);
-  Publisher& standby = *std::ranges::find(publishers_, false, &Publisher::is_active);
-  standby.publish_feed_gap();
-  ASSERT_TRUE(standby.needs_snapshot());
-  publish_message({make_bid(101)});
-  ASSERT_TRUE(poll_until([&] { return get_fresh_bid() == 101 && !standby.is_ready(); }));
-  EXPECT_TRUE(gap_causes_.empty());
+  std::ranges::find(publishers_, false, &Publisher::is_active)->publish_feed_gap();
+  ASSERT_TRUE(poll_until([&] { return !gap_causes_.empty(); }));
+  EXPECT_EQ(gap_causes_.front(), GapCause::kFeedGap);
+  publish_message({make_trade(0, 0, {100, 1})});
+  expect_nothing_fresh();
 }
 
 TEST_F(LinkedFeedTest, SnapshotOfOnlyTheStandbyReplacesAStreamWithAFeedGap) {

@@ -201,14 +201,6 @@ def test_loss_in_a_message_of_both_handlers_is_a_feed_gap(handlers, late_host, d
 
 
 @pytest.mark.parametrize("feed_kind", ["sequenced"])
-def test_loss_that_a_handler_reports_beside_a_standby_logs_the_remedy(handlers):
-    handlers.start_both_handlers()
-    handlers.send_command("alpha", "report 0")
-    handlers.run_until(lambda: "kFeedGap" in handlers.processes["alpha"].log_path.read_text())
-    handlers.expect_fresh(*HOST_NAMES)
-
-
-@pytest.mark.parametrize("feed_kind", ["sequenced"])
 def test_handler_that_rewinds_costs_no_gap_if_a_snapshot_has_made_every_field_valid(handlers):
     handlers.start_handler("alpha")
     handlers.expect_fresh("gamma")

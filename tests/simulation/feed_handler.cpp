@@ -1,5 +1,7 @@
 #include "simulation/feed_handler.hpp"
 
+#include <stdexcept>
+
 namespace furlong::simulation {
 namespace {
 
@@ -26,6 +28,7 @@ FeedHandler::FeedHandler(const Context& context, PlantedBug planted_bug, bool ha
                      context.random.draw_percent(70))),
       private_session_(make_private_session(context.random.draw_word())),
       reset_count_(context.host.get_publisher()->get_admission().get_reset_count()) {
+  context.host.reported_loss_sequences = &context.truth.reported_loss_sequences;
   if (!has_kind(FaultKind::kUdpFeed)) return;
   arbiter_.emplace(
       kHoldTimeoutNs, [&host = context_.host] { return host.get_wall_time_ns(); }, kArbiterCapacity,
@@ -76,6 +79,7 @@ FeedBatch FeedHandler::make_batch(const FeedItem& item, std::int64_t now_ns) {
 
 bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
   follow_reset();
+  follow_stated_loss();
   if (withhold_item(item)) return true;
   if (!item.is_heartbeat()) is_withholding_ = false;
   if (item.has_differing_copies)
@@ -115,6 +119,7 @@ bool FeedHandler::handle_item(const FeedItem& item, std::int64_t now_ns) {
     poll_snapshot_channel(item, true, now_ns);
   }
   follow_reset();
+  follow_stated_loss();
   return true;
 }
 
@@ -262,8 +267,7 @@ void FeedHandler::lose_item(const FeedItem& item, FeedBatch batch) {
     const FeedPosition& own = context_.host.get_publisher()->get_admission().get_position();
     if (own.session_id == 0) has_loss_before_session_ = true;
     if (planted_bug_ == PlantedBug::kUnreportedLoss) return;
-    if (own.session_id != 0 && !is_private_session(own.session_id)) stated_position_ = own;
-    context_.host.report_feed_loss();
+    state_loss();
   };
   const FeedPosition position{static_cast<std::uint64_t>(batch.session_start_ns), batch.first_sequence};
   if (context_.random.draw_percent(40)) {
@@ -300,9 +304,26 @@ void FeedHandler::state_announced_loss(const FeedItem& item) {
     return;
   }
   has_announced_loss_ = false;
-  stated_position_ = position;
   progress_.try_emplace(item.run_index);
+  state_loss();
+  forget_earlier_updates();
+}
+
+void FeedHandler::state_loss() {
+  const FeedPosition position = context_.host.get_publisher()->get_admission().get_position();
+  if (position.session_id != 0 && !is_private_session(position.session_id)) stated_position_ = position;
   context_.host.report_feed_loss();
+}
+
+// A table has a feed gap from where its publisher has both learned of a stated loss and reached it. Only that moment is
+// taken from the publisher: the loss must be one that a handler has reported.
+void FeedHandler::follow_stated_loss() {
+  const StateVersion version = context_.host.get_publisher()->get_admission().get_version();
+  const StatedLoss& loss = version.stated_loss;
+  const std::pair session_loss(version.position.session_id, loss);
+  if (std::exchange(followed_loss_, session_loss) == session_loss || loss == StatedLoss{}) return;
+  if (loss.count > context_.truth.reported_loss_sequences.count(loss.sequence))
+    throw std::runtime_error("P7: a publisher has a stated loss that no handler has reported");
   forget_earlier_updates();
 }
 

@@ -74,6 +74,8 @@ class FeedHandler {
   void lose_item(const FeedItem& item, FeedBatch batch);
   void forget_earlier_updates();
   void state_announced_loss(const FeedItem& item);
+  void state_loss();
+  void follow_stated_loss();
   void forget_discarded_snapshot(std::uint32_t run_index);
   void poll_snapshot_channel(const FeedItem& item, bool is_published, std::int64_t now_ns);
   void load_snapshot(const FeedItem& item, std::uint64_t next_sequence);
@@ -100,6 +102,7 @@ class FeedHandler {
   std::int64_t last_poll_ns_ = 0;
   bool is_withholding_ = false;
   bool has_announced_loss_ = false;
+  std::pair<std::uint64_t, StatedLoss> followed_loss_;  // With its session.
   std::optional<FeedPosition> stated_position_;
   std::optional<LineArbiter> arbiter_;
   std::unique_ptr<FeedRepairClient> repair_client_;

@@ -1,7 +1,6 @@
-// Losses that one handler reports, and kFeedGap updates, which every handler has.
+// Jumps in the sequence, and kFeedGap updates, which every handler has.
 
 #include "simulation/scripted_cluster_fixture.hpp"
-#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -9,8 +8,7 @@ namespace {
 constexpr Update kGapUpdate{.kind = UpdateKind::kFeedGap};
 const Update kOtherQuote = make_quote(1, 1, {50, 51, 1, 1});
 
-// The parameter is the host whose handler reports the loss.
-class LocalLoss : public ScriptedClusterFixture, public testing::WithParamInterface<std::uint32_t> {
+class FeedLossFixture : public ScriptedClusterFixture, public testing::WithParamInterface<std::uint32_t> {
  protected:
   [[nodiscard]] static std::uint32_t get_other_index() { return 1 - GetParam(); }
   // Passes the messages of open_session() again, and then `last_update`. The feed must have had nothing else since.
@@ -31,136 +29,6 @@ class LocalLoss : public ScriptedClusterFixture, public testing::WithParamInterf
     EXPECT_NE(reader_.gap_count, 0U);
   }
 };
-INSTANTIATE_TEST_SUITE_P(EitherHandler, LocalLoss, testing::Values(0U, 1U));
-
-TEST_P(LocalLoss, IsSuppliedByTheHandlerThatHasTheMessage) {
-  open_session();
-  hosts_[GetParam()]->report_feed_loss();
-  send_message({make_bid(101)}, 1U << get_other_index());
-  for (int count = 0; count < 300; ++count, send_updates_for(kMillisecondNs, kOtherQuote)) {
-    if (count > 20) {
-      ASSERT_EQ(get_fresh_bid(), 101) << "count=" << count;
-    }
-  }
-  EXPECT_TRUE(get_publisher(get_other_index()).is_active());
-  EXPECT_TRUE(get_publisher(GetParam()).needs_snapshot());
-}
-
-TEST_P(LocalLoss, OfBothHandlersSomeMessagesApartIsAFeedGap) {
-  for (const std::int64_t skew_ns : {10 * kMillisecondNs, 300 * kMillisecondNs}) {
-    send_openings_for(500 * kMillisecondNs, 100);
-    ASSERT_EQ(get_fresh_bid(), 100);
-    hosts_[GetParam()]->report_feed_loss();
-    send_updates_for(skew_ns, kOtherQuote);
-    hosts_[get_other_index()]->report_feed_loss();
-    send_updates_for(kMillisecondNs, kOtherQuote);
-    for (int count = 0; count < 1000; ++count, send_updates_for(kMillisecondNs, kOtherQuote))
-      ASSERT_EQ(get_fresh_bid(), 0) << "skew_ns=" << skew_ns << " count=" << count;
-    EXPECT_EQ(subscriber_->get_status(), Status::kLive);
-  }
-}
-
-TEST_P(LocalLoss, OfAnIsolatedHandlerIsSuppliedAfterItsCrash) {
-  open_session();
-  drop_datagrams(1U << GetParam(), 1U << get_other_index(), kNeverNs);
-  hosts_[GetParam()]->report_feed_loss();
-  send_message({make_bid(101)}, 1U << get_other_index());
-  send_updates_for(100 * kMillisecondNs, kOtherQuote);
-  EXPECT_NE(get_fresh_bid(), 100);
-  crash_host(GetParam());
-  for (int count = 0; count < 1000; ++count, send_updates_for(kMillisecondNs, kOtherQuote))
-    ASSERT_NE(get_fresh_bid(), 100) << "count=" << count;
-  EXPECT_EQ(get_fresh_bid(), 101);
-}
-
-TEST_P(LocalLoss, OfBothHandlersAtOneSequenceIsAFeedGapUntilTheFeedRestates) {
-  open_session();
-  for (const std::uint32_t index : {GetParam(), get_other_index()}) hosts_[index]->report_feed_loss();
-  expect_lasting_gap();
-  send_openings_for(300 * kMillisecondNs, 102);
-  EXPECT_EQ(get_fresh_bid(), 102);
-  for (const std::uint32_t index : {kPrimary, kStandby}) EXPECT_TRUE(get_publisher(index).is_ready());
-}
-
-TEST_P(LocalLoss, WithSnapshotsAtTheSameSequenceLeavesBothPublishersReady) {
-  open_session();
-  for (const std::uint32_t index : {GetParam(), get_other_index()}) {
-    hosts_[index]->report_feed_loss();
-    ASSERT_EQ(load_snapshot(index, make_opening(101)), PublishResult::kAccepted);
-  }
-  send_updates_for(500 * kMillisecondNs, kOtherQuote);
-  EXPECT_EQ(get_fresh_bid(), 101);
-  for (const std::uint32_t index : {kPrimary, kStandby}) EXPECT_TRUE(get_publisher(index).is_ready());
-}
-
-class LossWithSnapshot : public LocalLoss {};
-
-TEST_F(LossWithSnapshot, AtTheSameSequenceLeavesTheStandbyReady) {
-  open_session();
-  for (const std::uint32_t index : {kPrimary, kStandby}) hosts_[index]->report_feed_loss();
-  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
-  send_updates_for(500 * kMillisecondNs, kOtherQuote);
-  ASSERT_EQ(get_fresh_bid(), 101);
-  test_support::expect_failure("snapshot-at-stated-loss", [&] { EXPECT_TRUE(get_publisher(kStandby).is_ready()); });
-}
-
-TEST_P(LocalLoss, CostsNoFurtherGapWhenAStandbyRestartsAfterALaterSnapshot) {
-  open_session();
-  for (const std::uint32_t index : {GetParam(), get_other_index()}) hosts_[index]->report_feed_loss();
-  send_updates_for(100 * kMillisecondNs, kOtherQuote);
-  const std::uint32_t active_index = get_publisher(kPrimary).is_active() ? kPrimary : kStandby;
-  ASSERT_EQ(load_snapshot(active_index, make_opening(101)), PublishResult::kAccepted);
-  send_updates_for(100 * kMillisecondNs, kOtherQuote);
-  ASSERT_EQ(get_fresh_bid(), 101);
-  reader_.gap_count = 0;
-  hosts_[1 - active_index]->crash_writer(50 * kMillisecondNs);
-  send_updates_for(500 * kMillisecondNs, kOtherQuote);
-  EXPECT_EQ(get_fresh_bid(), 101);
-  EXPECT_EQ(reader_.gap_count, 0U);
-}
-
-TEST_P(LocalLoss, AtTheEndOfAQuietFeedIsRepairedByALaterSnapshot) {
-  open_session();
-  next_sequence_ += 3;
-  send_heartbeats_for(kSecondNs);
-  ASSERT_NE(subscriber_->get_status(), Status::kLive);
-  hosts_[GetParam()]->report_feed_loss();
-  ASSERT_EQ(load_snapshot(GetParam(), make_opening(101)), PublishResult::kAccepted);
-  send_heartbeats_for(500 * kMillisecondNs);
-  EXPECT_EQ(get_fresh_bid(), 101);
-}
-
-TEST_P(LocalLoss, IsAFeedGapIfTheOtherHandlerCrashesBeforeItSuppliesIt) {
-  open_session();
-  hosts_[GetParam()]->report_feed_loss();
-  crash_host(get_other_index());
-  send_updates_for(kSecondNs, make_bid(102));
-  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  EXPECT_EQ(get_fresh_bid(), 0);
-  EXPECT_NE(reader_.gap_count, 0U);
-}
-
-TEST_P(LocalLoss, OfBothHandlersInAQuietMarketIsAFeedGap) {
-  open_session();
-  for (const std::uint32_t index : {GetParam(), get_other_index()}) {
-    hosts_[index]->report_feed_loss();
-    send_heartbeats_for(500 * kMillisecondNs);
-  }
-  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
-  EXPECT_EQ(get_fresh_bid(), 0);
-}
-
-TEST_P(LocalLoss, OfTheOnlyRunningHandlerAtTheFirstSequenceLeavesTheVolumeUnknown) {
-  send_heartbeats_for(500 * kMillisecondNs);
-  crash_host(get_other_index());
-  hosts_[GetParam()]->report_feed_loss();
-  send_openings_for(kSecondNs, 101);
-  EXPECT_EQ(get_fresh_bid(), 101);
-  EXPECT_EQ(subscriber_->get_fresh_volume({0}), std::nullopt);
-  send_message({make_trade_summary(0, 1, {.last_trade = {101, 30}, .volume = 30})});
-  run_for(kMillisecondNs);
-  EXPECT_EQ(subscriber_->get_fresh_volume({0}), 30U);
-}
 
 using StandbyWithAGap = ScriptedClusterFixture;
 
@@ -182,7 +50,7 @@ TEST_F(StandbyWithAGap, NeedsNoSnapshotIfItCanCopyTheStream) {
   EXPECT_EQ(reader_.gap_count, 0U);
 }
 
-class RewindAfterASnapshot : public LocalLoss {
+class RewindAfterASnapshot : public FeedLossFixture {
  protected:
   // Both handlers miss message 2, and the active one loads `snapshot`. The standby then restarts and rewinds.
   void rewind_standby(const std::vector<Update>& first_message, const std::vector<Update>& snapshot) {
@@ -235,7 +103,7 @@ TEST_F(RewindAfterASnapshot, GivesALaterListingAVolumeIfTheFeedStatesNone) {
 }
 
 // The parameter is the host that crashes.
-class GapUpdate : public LocalLoss {};
+class GapUpdate : public FeedLossFixture {};
 INSTANTIATE_TEST_SUITE_P(EitherHandler, GapUpdate, testing::Values(0U, 1U));
 
 TEST_P(GapUpdate, VoidsTheUpdatesBeforeItAndOutlastsEitherHandler) {

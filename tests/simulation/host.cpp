@@ -125,6 +125,8 @@ PublishResult Host::publish(const FeedSnapshot& snapshot) {
 }
 
 void Host::report_feed_loss() {
+  if (reported_loss_sequences != nullptr)
+    reported_loss_sequences->insert(acquire_admission().get_position().next_sequence);
   acquire_admission().report_loss(read_time_ns());
   finish_call(PublishResult::kAccepted);
 }
@@ -304,6 +306,7 @@ void Host::check_invariants() {
     if (!condition) throw std::runtime_error(fmt::format("invariant: {}: host={}", violation, index_));
   };
   const StateVersion segment_version = get_stream_state().get_version();
+  require(!segment_version.lacks_loss_of(checked_segment_version_), "the segment's stated loss decreased");
   require(segment_version.may_replace(std::exchange(checked_segment_version_, segment_version)),
           "the segment's version decreased");
   if (!publisher_) return;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "protocol/delivery/sender_loop.hpp"
 #include "protocol/publisher/publisher_loop.hpp"
@@ -107,6 +108,7 @@ class Host final : public TimeSource {
   bool shares_ports = false;        // Its receiver and its server do.
   bool signals_exit = false;        // A crash of its publisher sets the segment's exit word.
   bool loses_next_message = false;  // Its feed handler cannot pass on the next message with an update.
+  std::multiset<std::uint64_t>* reported_loss_sequences = nullptr;  // Unless null, report_feed_loss adds its sequence.
   // A planted bug.
   bool requests_handovers = false;
 

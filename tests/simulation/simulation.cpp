@@ -285,15 +285,12 @@ bool wait_until_stable(World& world, Outcome& outcome) {
 }
 
 // P7 needs a sequenced feed. A state with other ids or quotes reaches readers only through its own line, which must not
-// be late. So does one from before a loss that a running handler has stated.
+// be late.
 bool can_supply_state(const World& world, const FeedLine& line) {
-  const bool has_stated_loss = std::ranges::any_of(world.feed_lines, [](const FeedLine& other) {
-    return other.get_handler() != nullptr && other.get_handler()->get_stated_position();
-  });
   const bool is_timely = world.config.feed_clock == FeedClock::kArrival ||
                          line.base_delay_ns - world.config.path_delay_ns <= world.config.max_age_ns / 3;
   return !world.kinds.contains(kUnsequencedFeed) &&
-         (is_timely || (!world.kinds.contains_any({kDifferentIds, kDifferentDatagram}) && !has_stated_loss));
+         (is_timely || !world.kinds.contains_any({kDifferentIds, kDifferentDatagram}));
 }
 
 // The index after the last message of the feed's run that a handler passed without its content. A standby then differs
@@ -325,7 +322,7 @@ void check_completeness(World& world, ReaderChecker& reader) {
     if (index == 0 || !has_snapshot)
       reader.check_completeness(index, "P7: a field stays invalid although a running publisher has it");
     const std::optional<std::uint64_t> sequence = handler->find_snapshot_sequence();
-    if (!sequence || index != *first_index || coverage <= FeedCoverage{0, *sequence}) continue;
+    if (!sequence || index != *first_index || coverage <= FeedCoverage{0, *sequence, coverage.stated_loss}) continue;
     // A standby without a gap copies a stream that has each of its fields again.
     if (handler->has_had_gapless_table()) {
       reader.check_completeness(run.find_index({0, *sequence}).value_or(0),
@@ -344,7 +341,7 @@ void check_completeness(World& world, ReaderChecker& reader) {
   if (!world.kinds.contains(kNoRefresh)) reader.check_completeness(0, "P7: a refreshed field is invalid");
 }
 
-// Once every handler has stated a loss, no table from before all of those statements may remain.
+// No table from before a loss that a running handler has stated may remain.
 void check_stated_losses(const World& world) {
   const StreamPosition& stream = world.hosts.back()->get_position();
   const auto follows_gap = [&](const FeedLine& line) {
@@ -352,8 +349,8 @@ void check_stated_losses(const World& world) {
     return position && position->session_id == stream.feed_session_id &&
            position->next_sequence > stream.coverage.complete_from;
   };
-  if (std::ranges::all_of(world.feed_lines, follows_gap))
-    throw std::runtime_error("P7: a loss that every handler has stated is no feed gap");
+  if (std::ranges::any_of(world.feed_lines, follows_gap))
+    throw std::runtime_error("P7: a loss that a handler has stated is no feed gap");
 }
 
 void check_recovery(World& world, Outcome& outcome) {

@@ -70,9 +70,10 @@ struct Truth {
   std::map<std::uint32_t, Cursor> differing_ends;  // By host: where such a process last reported feed_differs.
   // Host index, run index and feed sequence of each message that a handler has passed without its updates.
   std::set<std::tuple<std::uint32_t, std::uint32_t, std::uint64_t>> emptied_messages;
-  std::vector<FeedPosition> feed_positions;  // Of every segment, at the start of this step.
-  std::set<std::uint64_t> generations;       // Those that the operator has started.
-  std::uint64_t digest = 0;                  // Of every event that any reader saw.
+  std::multiset<std::uint64_t> reported_loss_sequences;  // Of each call of publish_feed_gap.
+  std::vector<FeedPosition> feed_positions;              // Of every segment, at the start of this step.
+  std::set<std::uint64_t> generations;                   // Those that the operator has started.
+  std::uint64_t digest = 0;                              // Of every event that any reader saw.
   std::uint64_t fresh_answer_count = 0;
 };
 

@@ -53,7 +53,7 @@ class EnvelopeWriter:
         return tag.raw
 
     def seal_datagram(self, message_type: int, body: bytes, payload: bytes = b"") -> bytes:
-        start = struct.pack("<2sBB", b"FL", 6, message_type)
+        start = struct.pack("<2sBB", b"FL", 7 if message_type < 64 else 6, message_type)
         nonce = self.run_id + struct.pack("<I", next(self.counters))
         rest = struct.pack("<HH12sB19x", len(body), 0, nonce, self.key_id) + body + payload
         tag = self.compute_tag(nonce, start + rest) if self.key_id else b""

@@ -76,10 +76,12 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
   const std::uint32_t silence_level =
       has_stopped ? 0 : std::max(candidate.is_late ? level : std::min(level, kShortLevel), cutoff_level);
   const std::int64_t handover_wait_ns = candidate.rank * std::min(config.takeover_timeout_ns / 2, 5 * kMillisecondNs);
-  if (candidate.completeness == Completeness::kMore) consider(kMoreComplete, 0, level > 1 ? cutoff_level : 0);
+  if (candidate.completeness == Completeness::kMore && !candidate.is_lagging)
+    consider(kMoreComplete, 0, level > 1 ? cutoff_level : 0);
   if (stream.handover_ns) consider(kHandover, handover_wait_ns - *stream.handover_ns, 0);
   consider(kSilence, silence_wait_ns - stream.silence_ns, silence_level);
-  if (stream.silence_ns >= timeout_ns / 2 || !stream.has_witness) return plan;  // Only the rule for silence applies.
+  // Only the rule for silence applies.
+  if (stream.silence_ns >= timeout_ns / 2 || !stream.has_witness || candidate.is_lagging) return plan;
   consider(kDeficit, get_deficit_limit_ns(config, stream) + candidate.rank * timeout_ns / 2 - stream.deficit_ns,
            std::max(stream.is_feed_late ? 0 : level, cutoff_level));
   if (stream.stale_ns != 0 && candidate.can_continue) {

@@ -55,6 +55,7 @@ struct Candidate {
   bool is_in_epoch = false;       // Its host has entered the highest epoch that it has heard of.
   bool has_missed_epoch = false;  // It does not even follow that one.
   bool is_late = false;           // Its epoch would make nothing fresh.
+  bool is_lagging = false;        // Its epoch would start far behind a stream that advances.
   bool is_first_publisher = false;
   std::int64_t rank = 0;  // Among the standbys: first those that can continue, each in the configuration's order.
 };

@@ -13,12 +13,13 @@ struct StandbyStatus {
   std::int64_t feed_arrival_ns = kNoTimeNs;  // Of the newest feed message.
   std::int64_t feed_origin_ns = kNoTimeNs;   // Its state was current then.
   std::int64_t excess_delay_ns = 0;
-  FeedCoverage coverage;                // Of the epoch that it would start.
-  bool is_feed_live = false;            // It has lately had a message or a heartbeat, and has no conflict.
-  bool can_continue = false;            // That epoch would cost readers no gap.
-  bool is_feed_behind_segment = false;  // Its feed has yet to reach the position of its host's segment.
-  bool is_lagging = false;              // Its feed trails the stream by more than a moment.
-  bool can_supply_state = true;         // Its epoch would be fresh, or let a timely standby copy its table.
+  std::int64_t loss_announcement_age_ns = 0;  // Of a stated loss that its host's segment lacks.
+  FeedCoverage coverage;                      // Of the epoch that it would start.
+  bool is_feed_live = false;                  // It has lately had a message or a heartbeat, and has no conflict.
+  bool can_continue = false;                  // That epoch would cost readers no gap.
+  bool is_feed_behind_segment = false;        // Its feed has yet to reach the position of its host's segment.
+  bool is_lagging = false;                    // Its feed trails the stream by more than a moment.
+  bool can_supply_state = true;               // Its epoch would be fresh, or let a timely standby copy its table.
 };
 
 // Measures how long ago the stream was where a standby's own feed is now.

@@ -64,29 +64,40 @@ void StandbyState::start_session(const StateVersion& version) noexcept {
   table_.reset(position.session_id, first_sequence_);
   retained_.restart(position.next_sequence);
   table_index_ = retained_.get_indexes().end;
-  refusal_sequence_ = stated_sequence_ = 0;
+  refusal_sequence_ = 0;
   comparator_ = {};
   own_install_position_.reset();
   has_copied_stream_ = has_trade_summaries_ = false;
   // Nothing shows that an unsequenced session starts with the trading day.
-  if (!is_empty(position) || is_unsequenced_session(position.session_id)) clear_table(position.next_sequence);
+  if (!is_empty(position) || is_unsequenced_session(position.session_id) || version.stated_loss != StatedLoss{})
+    clear_table(position.next_sequence, version.stated_loss);
 }
 
-void StandbyState::clear_table(std::uint64_t next_sequence) noexcept {
+void StandbyState::clear_table(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept {
   table_.reset(get_feed_position().session_id, table_.get_position().next_sequence);
-  table_.apply(std::array{make_gap_update(next_sequence, next_sequence)});
+  table_.apply(std::array{make_gap_update(next_sequence, next_sequence, stated_loss)});
   has_copied_stream_ = false;
 }
 
-void StandbyState::apply_gap(std::uint64_t next_sequence) noexcept {
+void StandbyState::apply_gap(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept {
   compare_with_stream(1);
-  apply_pending_updates().apply(std::array{make_gap_update(next_sequence, next_sequence)});
-  if (next_sequence == retained_.get_sequences().end) refusal_sequence_ = next_sequence;
+  if (next_sequence == retained_.get_sequences().end && stated_loss <= get_table_coverage().stated_loss)
+    refusal_sequence_ = next_sequence;
+  apply_pending_updates().apply(std::array{make_gap_update(next_sequence, next_sequence, stated_loss)});
   retained_.restart(next_sequence);
 }
 
-void StandbyState::load_snapshot(std::uint64_t next_sequence, std::span<const Update> updates) noexcept {
-  clear_table(next_sequence);
+bool StandbyState::try_include_loss(const StatedLoss& stated_loss) noexcept {
+  // A snapshot at exactly that sequence can precede the loss.
+  const FeedCoverage& coverage = get_table_coverage();
+  if (coverage.complete_from + coverage.lacks_snapshot <= stated_loss.sequence) return false;
+  table_.include_stated_loss(stated_loss);
+  return true;
+}
+
+void StandbyState::load_snapshot(std::uint64_t next_sequence, const StatedLoss& stated_loss,
+                                 std::span<const Update> updates) noexcept {
+  clear_table(next_sequence, stated_loss);
   for (std::size_t index = 0; index < updates.size(); index += batch_.size()) {
     const auto part = updates.subspan(index, std::min(batch_.size(), updates.size() - index));
     std::ranges::transform(part, batch_.begin(), [&](const Update& update) {
@@ -144,7 +155,8 @@ void StandbyState::on_divergence() noexcept {
     comparator_.resume_comparison(writer_.get_state());
     apply_pending_updates().apply(std::array{make_gap_update(sequences.end, sequences.end)});
   } else if (has_copied_stream_) {
-    clear_table(sequences.begin);
+    const StatedLoss stated_loss = get_table_coverage().stated_loss;
+    clear_table(sequences.begin, stated_loss.sequence <= sequences.begin ? stated_loss : StatedLoss{});
     table_index_ = retained_.find_index({0, sequences.begin}).value_or(retained_.get_indexes().end);
   }
 }
@@ -163,11 +175,16 @@ bool StandbyState::reconcile_tables() noexcept {
   // A shared feed may differ where it could not be compared, so that part is taken from the stream too.
   const bool needs_copy =
       writer_.get_state().coverage < get_table_coverage() || (is_feed_shared_ && comparator_.has_skipped_updates());
-  // A table without a feed gap is not worth a gap for every reader if the stream has each of its fields again. It would
-  // still give a later listing a volume, so the feed must be one that states volumes.
-  const bool may_be_equal = get_table_coverage() == FeedCoverage{} && writer_.get_state().coverage != FeedCoverage{};
+  // A table with an earlier feed gap or none is not worth a gap for every reader if the stream has each of its fields
+  // again. Without a gap it would still give a later listing a volume, so the feed must be one that states volumes.
+  const FeedCoverage own = get_table_coverage();
+  const FeedCoverage& stream = writer_.get_state().coverage;
+  const bool is_gapless = own == FeedCoverage{};
+  const bool may_be_equal =
+      own < stream && own.stated_loss == stream.stated_loss && (is_gapless || own.lacks_snapshot != 0);
   const auto index = may_be_equal ? find_retained_index() : needs_copy ? find_extension() : std::nullopt;
-  if (index && (!may_be_equal || (has_segment_every_field(*index) && has_trade_summaries_))) copy_table(*index);
+  if (index && (!may_be_equal || (has_segment_every_field(*index) && (!is_gapless || has_trade_summaries_))))
+    copy_table(*index);
   return is_compared || index;
 }
 
@@ -180,9 +197,10 @@ bool StandbyState::has_segment_every_field(std::uint64_t next_index) noexcept {
         const InstrumentState& own = entries[instrument_id];
         InstrumentState entry =
             instrument_id < segment.instrument_count ? writer_.get_entry(instrument_id) : InstrumentState{};
+        const unsigned own_fields = detail::get_valid_fields(own, table_.get_position().feed_gap);
         const auto has_own_fields = [&] {
-          return (own.valid_fields & ~detail::get_valid_fields(entry, segment.feed_gap)) == 0 &&
-                 ((own.valid_fields & kUserValuesValid) == 0 || (own.user_kinds & ~entry.user_kinds) == 0);
+          return (own_fields & ~detail::get_valid_fields(entry, segment.feed_gap)) == 0 &&
+                 ((own_fields & kUserValuesValid) == 0 || (own.user_kinds & ~entry.user_kinds) == 0);
         };
         for (std::uint64_t index = next_index; index != retained_.get_indexes().end && !has_own_fields(); ++index) {
           const Update& update = retained_.get_entry(index).update;
@@ -208,19 +226,10 @@ bool StandbyState::is_segment_verified() const noexcept {
   return has_same_ids && (own.begin == 1 || own.begin < segment.get_feed_position().next_sequence);
 }
 
-// A snapshot at that sequence can precede the loss, unless its own handler has one there too.
-bool StandbyState::has_segment_stated_loss() const noexcept {
-  const FeedCoverage& coverage = writer_.get_state().coverage;
-  if (stated_sequence_ == 0 || coverage.complete_from != stated_sequence_)
-    return coverage.complete_from >= stated_sequence_;
-  return coverage.lacks_snapshot != 0 || coverage == get_table_coverage();
-}
-
 FeedCoverage StandbyState::get_coverage() const noexcept {
   const StreamState& segment = writer_.get_state();
   const std::uint64_t min_sequence = std::max(retained_.get_sequences().begin, refusal_sequence_ + 1);
-  const bool can_be_copied =
-      is_segment_verified() && has_segment_stated_loss() && segment.get_feed_position().next_sequence >= min_sequence;
+  const bool can_be_copied = is_segment_verified() && segment.get_feed_position().next_sequence >= min_sequence;
   return can_be_copied ? std::min(get_table_coverage(), segment.coverage) : get_table_coverage();
 }
 
@@ -230,8 +239,7 @@ std::optional<std::uint64_t> StandbyState::find_extension() const noexcept {
 
 std::optional<std::uint64_t> StandbyState::find_retained_index() const noexcept {
   const StreamState& segment = writer_.get_state();
-  if (!is_segment_verified() || !has_segment_stated_loss() ||
-      segment.get_feed_position().next_sequence <= refusal_sequence_ ||
+  if (!is_segment_verified() || segment.get_feed_position().next_sequence <= refusal_sequence_ ||
       (segment.lacks_feed_mark() && comparator_.get_matched_end() != segment.next_sequence)) {
     return std::nullopt;
   }

@@ -37,11 +37,12 @@ class StandbyState {
     return true;
   }
   // It also ends the retained feed.
-  void apply_gap(std::uint64_t next_sequence) noexcept;
-  // No table that vouches for an update from before that message may replace its own.
-  void set_stated_sequence(std::uint64_t sequence) noexcept { stated_sequence_ = sequence; }
+  void apply_gap(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept;
+  // For a loss that its feed has reached. False if the table may have a value from before it, and so needs a gap.
+  [[nodiscard]] bool try_include_loss(const StatedLoss& stated_loss) noexcept;
   // `updates` are not validated, and are exact before the message next_sequence.
-  void load_snapshot(std::uint64_t next_sequence, std::span<const Update> updates) noexcept;
+  void load_snapshot(std::uint64_t next_sequence, const StatedLoss& stated_loss,
+                     std::span<const Update> updates) noexcept;
   // For a publisher that stops writing: the segment's table is its own state.
   void restart_from_segment() noexcept;
 
@@ -92,7 +93,7 @@ class StandbyState {
   // For updates that would overwrite pending ones.
   void apply_overflowing_run(UpdateRun run, std::int64_t origin_time_ns) noexcept;
   // An empty table of the session, with a feed gap before the message next_sequence.
-  void clear_table(std::uint64_t next_sequence) noexcept;
+  void clear_table(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept;
   [[nodiscard]] bool is_segment_in_session() const noexcept;
   [[nodiscard]] bool is_segment_usable() const noexcept {
     return is_segment_in_session() && !comparator_.is_diverged();
@@ -101,9 +102,8 @@ class StandbyState {
   [[nodiscard]] std::optional<std::uint64_t> find_retained_index() const noexcept;
   // The same, if its table is at least as complete.
   [[nodiscard]] std::optional<std::uint64_t> find_extension() const noexcept;
-  // With the retained updates from next_index on. Its own table has no feed gap.
+  // With the retained updates from next_index on.
   [[nodiscard]] bool has_segment_every_field(std::uint64_t next_index) noexcept;
-  [[nodiscard]] bool has_segment_stated_loss() const noexcept;
   void copy_table(std::uint64_t next_index) noexcept;
   // A matching update proves only that its own instrument has the same id.
   [[nodiscard]] bool has_skipped_symbols() const noexcept {
@@ -124,9 +124,8 @@ class StandbyState {
   std::uint64_t max_write_count_;
   bool is_feed_shared_;
   std::uint64_t generation_ = 0;
-  // The position of its last refused call or reported loss. Only a segment beyond it can have those updates.
+  // The position of its last gap without a jump or a new StatedLoss. Only a segment beyond it can account for that.
   std::uint64_t refusal_sequence_ = 0;
-  std::uint64_t stated_sequence_ = 0;
   std::optional<std::uint64_t> own_install_position_;  // Of the segment when this publisher last wrote it.
   bool has_trade_summaries_ = false;                   // Its table has had one from a message of this session.
   bool has_copied_stream_ = false;  // The table has entries that another publisher's feed handler made.

@@ -52,7 +52,6 @@ void StreamMonitor::on_status(const Message& message, const StandbyStatus& own, 
     inherited_delay_ns_ = status.feed_mark.repeated_delay_ms * kMillisecondNs;
   }
   if (is_origin) health_.is_feed_late = (status.flags & kFeedLateFlag) != 0;
-  if (is_origin) has_stated_loss_ = (status.flags & kStatedLossFlag) != 0;
   record_progress(status, own, now_ns);
   if ((status.flags & (kHandoverFlag | kPublisherExitedFlag)) != 0) {
     is_handover_implied_ = (status.flags & kHandoverFlag) == 0;
@@ -99,6 +98,12 @@ Completeness StreamMonitor::compare_completeness(const StandbyStatus& own) const
   }
   if (own.coverage > stream_.coverage) return Completeness::kLess;
   if (stream_.header.epoch != epoch_ || own.coverage == stream_.coverage) return Completeness::kSame;
+  // The active publisher writes the gap for a stated loss itself, unless no announcement reaches it.
+  if (const StatedLoss& loss = own.coverage.stated_loss; loss != stream_.coverage.stated_loss) {
+    const bool is_unheard =
+        own.loss_announcement_age_ns > election_timeout_ns_ && stream_.feed_position.next_sequence >= loss.sequence;
+    return is_unheard && has_server() ? Completeness::kMore : Completeness::kSame;
+  }
   // Until its own feed has passed the stream's gap, it may turn out to have the same one. A quiet feed stays at
   // the gap's end, and then only the time shows that its handler has no refused call there.
   const std::uint64_t gap_end = stream_.coverage.complete_from;

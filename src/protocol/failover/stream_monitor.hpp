@@ -12,9 +12,6 @@
 
 namespace furlong {
 
-// Of StreamState::flags: the active publisher has stated a loss, so it may be unable to copy a more complete table.
-inline constexpr std::uint64_t kStatedLossFlag = 8192;
-
 // Measures the stream for the election, from a standby's own segment and from what other hosts report of theirs.
 // Invariant: each stall counts only time in which this process ran and its own feed was live, in the followed epoch.
 class StreamMonitor {
@@ -39,7 +36,6 @@ class StreamMonitor {
   [[nodiscard]] bool has_server() const noexcept {
     return last_check_ns_ - own_server_heard_ns_ <= election_timeout_ns_;
   }
-  [[nodiscard]] bool has_stated_loss() const noexcept { return has_stated_loss_; }  // The last active publisher.
 
  private:
   void track_epoch(const StandbyStatus& own) noexcept;
@@ -58,7 +54,6 @@ class StreamMonitor {
   std::int64_t gap_report_ns_ = kNoTimeNs;  // When it first had its coverage.
   std::uint64_t segment_sequence_ = 0;      // The next one of its own host.
   StreamHealth health_;
-  bool has_stated_loss_ = false;
   StallDetector silence_;  // Counts progress reported by any host.
   // Counts only progress that is as good as this standby's would be, and not that of the active publisher's own host.
   StallDetector service_;

@@ -58,6 +58,7 @@ void PublisherCore::start_listening(std::int64_t now_ns) noexcept {
 }
 
 void PublisherCore::start_session(std::int64_t now_ns) noexcept {
+  loss_exchange_.adopt_losses();
   standby_.start_session(admission_.get_version());
   if (!is_active()) return;
   if (role_ != Role::kActive || is_empty(admission_.get_position()) || !try_hold_gap(now_ns))
@@ -67,16 +68,30 @@ void PublisherCore::start_session(std::int64_t now_ns) noexcept {
 
 void PublisherCore::apply_gap(std::uint64_t next_sequence, bool is_local, std::int64_t now_ns) noexcept {
   context_.counters[Counter::kFeedGaps].add();
-  standby_.set_stated_sequence(admission_.get_stated_sequence());
-  if (role_ == Role::kHoldingGap && (!is_local || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
+  const StatedLoss stated_loss = admission_.get_reached_loss(next_sequence);
+  // Before the gap, which a standby would otherwise try to supply.
+  loss_exchange_.announce_loss({1, next_sequence, stated_loss}, now_ns);
+  const bool may_hold = is_local && stated_loss <= get_table_coverage().stated_loss;
+  if (role_ == Role::kHoldingGap && (!may_hold || held_gaps_.size() == kMaxHeldGapCount)) release_held_gap();
   if (role_ == Role::kActive) {
     // A new session's empty table must not outlast this call, since any earlier state could replace it.
-    if (!is_local || is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns))
-      return write_gap(next_sequence);
+    if (!may_hold || is_empty(writer_.get_state().get_feed_position()) || !try_hold_gap(now_ns))
+      return write_gap(next_sequence, stated_loss);
     standby_.restart_from_segment();
   }
-  standby_.apply_gap(next_sequence);
+  standby_.apply_gap(next_sequence, stated_loss);
   if (role_ == Role::kHoldingGap) held_gaps_.push_back({next_sequence, standby_.get_retained_feed().get_indexes().end});
+}
+
+inline void PublisherCore::follow_stated_loss() noexcept {
+  // Within a call, the admission's position can be ahead of the table's.
+  const std::uint64_t next_sequence =
+      (role_ == Role::kActive ? writer_.get_state().get_feed_position() : standby_.get_feed_position()).next_sequence;
+  const StatedLoss stated_loss = admission_.get_reached_loss(next_sequence);
+  if (stated_loss <= get_table_coverage().stated_loss) [[likely]]
+    return;
+  if (!is_active() && standby_.try_include_loss(stated_loss)) return;
+  apply_gap(next_sequence, false, clocks_.get_time_ns());
 }
 
 bool PublisherCore::try_hold_gap(std::int64_t now_ns) noexcept {
@@ -99,9 +114,11 @@ bool PublisherCore::needs_snapshot() const noexcept {
 }
 
 void PublisherCore::load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept {
-  standby_.load_snapshot(admission_.get_position().next_sequence, updates);
+  const StateVersion version = admission_.get_version();
+  standby_.load_snapshot(version.position.next_sequence, version.stated_loss, updates);
   if (role_ == Role::kActive) start_epoch(now_ns);
   is_holding_table_ = true;
+  loss_exchange_.announce_loss(get_table_coverage(), now_ns);
 }
 
 void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept {
@@ -128,6 +145,7 @@ void PublisherCore::apply_updates(const UpdateRun& run, std::int64_t origin_time
 }
 
 void PublisherCore::confirm_position(std::uint64_t /*next_sequence*/, const FeedTimes& times) noexcept {
+  follow_stated_loss();
   if (role_ == Role::kActive) [[likely]] {
     write_heartbeat(times.origin_ns);
     // Without any mark, a successor could not tell a reused session start from a repeat.
@@ -177,11 +195,14 @@ void PublisherCore::follow_race() noexcept {
   context_.counters[Counter::kSequence].set(writer_.get_state().next_sequence - 1);
 }
 
-void PublisherCore::write_gap(std::uint64_t next_sequence) noexcept {
+void PublisherCore::write_gap(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept {
   const StreamState& state = writer_.get_state();
   // A series of refused calls is one gap.
-  if (state.feed_gap.sequence + 1 == state.next_sequence && state.coverage == FeedCoverage{1, next_sequence}) return;
-  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence), state.origin_time_ns);
+  if (state.feed_gap.sequence + 1 == state.next_sequence &&
+      state.coverage == FeedCoverage{1, next_sequence, stated_loss})
+    return;
+  writer_.append_update(make_gap_update(state.get_feed_position().next_sequence, next_sequence, stated_loss),
+                        state.origin_time_ns);
   writer_.commit();
 }
 
@@ -190,7 +211,7 @@ void PublisherCore::release_held_gap() noexcept {
   const std::uint64_t end_index = standby_.get_retained_feed().get_indexes().end;
   for (auto gap = held_gaps_.begin(); gap != held_gaps_.end(); ++gap) {
     const Range indexes{gap->next_index, gap + 1 != held_gaps_.end() ? (gap + 1)->next_index : end_index};
-    write_gap(gap->next_sequence);
+    write_gap(gap->next_sequence, writer_.get_state().coverage.stated_loss);
     writer_.set_flags(get_origin_flags(clocks_.get_time_ns()));
     standby_.write_retained(indexes);
     context_.counters[Counter::kUpdatesPublished].add(indexes.get_size());
@@ -205,7 +226,10 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
     stop_race();
     const Epoch known_epoch = highest_epoch_;
     decoder_.visit_messages(batch, source, visit_message);
-    if (highest_epoch_ <= known_epoch) return follow_generation(now_ns);
+    if (highest_epoch_ <= known_epoch) {
+      follow_generation(now_ns);
+      return follow_stated_loss();
+    }
     if (is_active()) step_down(now_ns);
     set_role(Role::kFollowing);
     receiver_.follow(highest_epoch_);
@@ -214,6 +238,7 @@ void PublisherCore::on_datagrams(const DatagramBatch& batch, const Endpoint& sou
   now_ns = get_time_after_race_ns(now_ns);
   highest_epoch_ = std::max(highest_epoch_, receiver_.get_epoch());
   follow_generation(now_ns);
+  follow_stated_loss();
   // The publisher's clock had passed the newest origin time when that reached this host.
   const StreamState& state = writer_.get_state();
   if (std::exchange(clock_shift_epoch_, state.epoch) != state.epoch) clock_shift_.reset();
@@ -232,6 +257,7 @@ void PublisherCore::on_message(const Message& message, std::int64_t now_ns) noex
   if (message.type == MessageType::kProbe) monitor_.on_probe(message);
   if (message.type != MessageType::kStatus) return;
   const auto status = message.read<StatusMessage>();
+  loss_exchange_.record_loss(status);
   highest_epoch_ = std::max({highest_epoch_, message.epoch, status.highest_epoch});
   highest_generation_ = std::max(highest_generation_, status.highest_generation);
   if (is_replay_session(status.feed_position.session_id) && !is_empty(status.feed_position))
@@ -270,6 +296,9 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   }
   now_ns = get_time_after_race_ns(now_ns);
   follow_generation(now_ns);
+  loss_exchange_.adopt_losses();
+  follow_stated_loss();
+  loss_exchange_.announce_loss(get_table_coverage(), now_ns);
   if (probe_round_count_ != 0 && now_ns >= next_host_probe_ns_) {
     --probe_round_count_;
     next_host_probe_ns_ = now_ns + kPredecessorTimeoutNs / 4;
@@ -348,6 +377,7 @@ void PublisherCore::on_hosts_changed(std::int64_t now_ns) noexcept {
 void PublisherCore::announce_stop() noexcept {
   if (!is_active()) return;
   stop_race();
+  if (role_ == Role::kActive) write_feed_mark();  // A conflict can have followed the last poll.
   writer_.set_flags(writer_.get_state().flags | kStoppedFlag);
   writer_.commit();
 }
@@ -437,6 +467,7 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
       .is_in_epoch = highest_epoch_ <= writer_.get_state().epoch,
       .has_missed_epoch = highest_epoch_ > receiver_.get_epoch(),
       .is_late = status.feed_arrival_ns - status.feed_origin_ns > config.max_age_ns,
+      .is_lagging = status.is_lagging,
       .is_first_publisher = earlier_count == 0,
       // A removed publisher no longer counts, though it may be the root.
       .rank = std::max<std::int64_t>(
@@ -471,12 +502,13 @@ StandbyStatus PublisherCore::get_standby_status(std::int64_t now_ns) const noexc
   const FeedTimes& times = admission_.get_times();
   // A timely publisher can copy its table only if its retained feed reaches back by this standby's delay.
   const bool can_be_copied =
-      receiver_.is_synchronized() && !monitor_.has_stated_loss() && standby_.is_segment_verified() &&
+      receiver_.is_synchronized() && standby_.is_segment_verified() &&
       standby_.get_retained_feed().find_middle_origin_ns() <= times.origin_ns - admission_.get_excess_delay_ns();
   return {.feed_position = standby_.get_feed_position(),
           .feed_arrival_ns = times.arrival_ns,
           .feed_origin_ns = times.origin_ns,
           .excess_delay_ns = admission_.get_excess_delay_ns(),
+          .loss_announcement_age_ns = loss_exchange_.get_announcement_age_ns(now_ns),
           .coverage = standby_.get_coverage(),
           .is_feed_live = now_ns - times.arrival_ns <= std::max(timeout_ns, context_.config.max_age_ns) &&
                           !admission_.has_conflict(),
@@ -527,6 +559,8 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   standby_.compare_with_stream(1);
   // The last comparison can be kTableReadIntervalNs old.
   if (!standby_.find_continuation() || reason == TakeoverReason::kMoreComplete) standby_.reconcile_tables();
+  loss_exchange_.adopt_losses();
+  follow_stated_loss();
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
@@ -611,6 +645,10 @@ std::string_view PublisherCore::find_broken_invariant() const noexcept {
       (is_active() || segment.epoch.counter != first_epoch_counter_))
     return "the segment's origin flag differs from the role";
   if (is_active() && segment.epoch != highest_epoch_) return "the active publisher knows of a higher epoch";
+  if (get_table_coverage().stated_loss.sequence > own.position.next_sequence)
+    return "the table includes a stated loss that the feed has not reached";
+  if (role_ == Role::kActive && segment.coverage.stated_loss != own.stated_loss)
+    return "the active publisher's segment lacks a stated loss";
   if (role_ != Role::kActive)
     return standby_.get_feed_position() == own.position ? "" : "the standby's table is not at the feed's position";
   if (!segment.is_in_session(own.position.session_id, own.generation) || segment.get_feed_position() != own.position)

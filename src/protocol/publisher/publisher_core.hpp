@@ -6,7 +6,7 @@
 #include "protocol/failover/stream_monitor.hpp"
 #include "protocol/racing/feed_race.hpp"
 #include "protocol/receiver/receiver.hpp"
-#include "protocol/sequencer/feed_admission.hpp"
+#include "protocol/sequencer/stated_loss_exchange.hpp"
 
 namespace furlong {
 
@@ -68,7 +68,7 @@ class PublisherCore final : private FeedSink {
   // A sole publisher becomes active at its first feed message. Before that it asks the recovery servers for the last
   // epoch and its state: poll until this is false, before the first publish.
   [[nodiscard]] bool is_listening(std::int64_t now_ns) const noexcept {
-    return is_sole_ && ((is_replay_ && probe_round_count_ != 0) || now_ns < min_listening_end_ns_ ||
+    return is_sole_ && (probe_round_count_ != 0 || now_ns < min_listening_end_ns_ ||
                         (now_ns < listening_end_ns_ && !receiver_.is_synchronized()));
   }
   // The constructor calls it. Call it again before the first poll if allocations have taken time since now_ns was read.
@@ -108,7 +108,13 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] std::int64_t get_time_after_race_ns(std::int64_t now_ns) const noexcept {
     return race_ != nullptr ? clocks_.get_time_ns() : now_ns;
   }
-  void write_gap(std::uint64_t next_sequence) noexcept;
+  void write_gap(std::uint64_t next_sequence, const StatedLoss& stated_loss) noexcept;
+  // Of the table that gets the feed.
+  [[nodiscard]] const FeedCoverage& get_table_coverage() const noexcept {
+    return role_ == Role::kActive ? writer_.get_state().coverage : standby_.get_table_coverage();
+  }
+  // Makes that table include the highest stated loss that it has reached.
+  void follow_stated_loss() noexcept;
   // False if no standby can avoid the gap.
   [[nodiscard]] bool try_hold_gap(std::int64_t now_ns) noexcept;
   void release_held_gap() noexcept;
@@ -119,8 +125,7 @@ class PublisherCore final : private FeedSink {
   [[nodiscard]] std::uint64_t diagnose_feed(std::int64_t now_ns) noexcept;  // One of kFeedFaultFlags, or 0.
   [[nodiscard]] bool is_feed_late() const noexcept;  // Its delay leaves too little of max_age for the delivery.
   [[nodiscard]] std::uint64_t get_origin_flags(std::int64_t now_ns) const noexcept {
-    return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0) |
-           (admission_.get_stated_sequence() != 0 ? kStatedLossFlag : 0);
+    return kOriginFlag | (!is_sole_ && isolation_.is_isolated(now_ns) ? kUnfollowedFlag : 0);
   }
   // Adopts highest_generation_ if it is new, and forgets a state that may precede that reset.
   void follow_generation(std::int64_t now_ns) noexcept;
@@ -133,7 +138,8 @@ class PublisherCore final : private FeedSink {
   }
   void poll_standby(std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_feed_behind_segment() const noexcept {
-    return !admission_.get_version().may_replace(writer_.get_state().get_version());
+    const StreamState& segment = writer_.get_state();
+    return !admission_.get_version().may_replace({segment.feed_generation, segment.get_feed_position()});
   }
   // True if the segment or another host has an earlier replay, which only a new generation may replace.
   [[nodiscard]] bool is_replay_interrupted() const noexcept;
@@ -163,6 +169,7 @@ class PublisherCore final : private FeedSink {
   StreamMonitor monitor_;
   StandbyState standby_;
   FeedAdmission admission_;
+  StatedLossExchange loss_exchange_{context_, writer_.get_state(), admission_};
   bool is_sole_ = context_.config.count_publishers() == 1;
   std::int64_t heartbeat_interval_ns_ = get_heartbeat_interval_ns(context_.config);
 
@@ -179,7 +186,7 @@ class PublisherCore final : private FeedSink {
   std::int64_t listening_end_ns_ = kNoTimeNs;
   std::int64_t min_listening_end_ns_ = kNoTimeNs;  // Even if it has the stream earlier.
   std::int64_t next_host_probe_ns_ = kNoTimeNs;
-  std::uint32_t probe_round_count_ = 0;  // Remaining. A replay waits for them, to learn of an earlier one.
+  std::uint32_t probe_round_count_ = 0;  // Remaining. The answers can have a replay or a stated loss.
   std::int64_t handover_end_ns_ = kNoTimeNs;
   std::int64_t gap_hold_start_ns_ = kNoTimeNs;
   std::vector<HeldGap> held_gaps_;  // Of Role::kHoldingGap.

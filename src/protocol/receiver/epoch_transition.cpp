@@ -44,8 +44,9 @@ bool EpochTransition::on_status(const StatusMessage& status, const ClockBound& c
                                 std::int64_t now_ns) noexcept {
   first_status_ns_ = std::min(first_status_ns_, now_ns);
   if (method_ != Method::kRepair) epoch_start_ = status.epoch_start;
+  if (get_version(status).lacks_loss_of(writer_.get_state().get_version())) report_segment(0);
   if (method_ != Method::kUndecided) return false;
-  if ((status.flags & kUnfollowedFlag) != 0) report_unfollowed_epoch();
+  if ((status.flags & kUnfollowedFlag) != 0) report_segment(kHighestUnfollowedFlag);
   if (const std::optional<std::uint64_t> common_end = find_common_end(); common_end && can_repair_) {
     const StreamState& state = writer_.get_state();
     next_sequence_ = *common_end;
@@ -57,10 +58,10 @@ bool EpochTransition::on_status(const StatusMessage& status, const ClockBound& c
   return method_ != Method::kUndecided;
 }
 
-void EpochTransition::report_unfollowed_epoch() const noexcept {
+void EpochTransition::report_segment(std::uint64_t flags) const noexcept {
   if (!writer_.has_table() || writer_.get_state().epoch == epoch_) return;
   StatusMessage report = describe_segment(writer_.get_state(), {epoch_});
-  report.flags |= kHighestUnfollowedFlag;
+  report.flags |= flags;
   for (std::uint32_t index = 0; index < context_.config.hosts.size(); ++index) {
     if (context_.config.hosts[index].is_publisher && index != context_.host_index)
       context_.send_message(index, Port::kWriter, report);
@@ -121,7 +122,7 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, const ClockBoun
     return false;
   }
   const FeedPosition& position = status.feed_position;
-  if (!StateVersion{status.feed_generation, position}.may_replace(state.get_version()) ||
+  if (!get_version(status).may_replace(state.get_version()) ||
       (state.is_in_session(position.session_id, status.feed_generation) &&
        status.feed_mark.is_of_earlier_run(position.next_sequence, state.feed_mark))) {
     return false;

@@ -57,8 +57,9 @@ class EpochTransition {
  private:
   // The sequence below which the segment and the followed epoch agree. Empty if they have no common epoch.
   [[nodiscard]] std::optional<std::uint64_t> find_common_end() const noexcept;
-  // The publisher of the segment's epoch may not hear the followed one, which it can replace.
-  void report_unfollowed_epoch() const noexcept;
+  // To every publisher. That of the segment's epoch may not hear the followed one, which it can replace, and that of
+  // the followed one may not know the segment's stated loss.
+  void report_segment(std::uint64_t flags) const noexcept;
   void enter_skipped_epoch() noexcept;
   [[nodiscard]] bool plan_snapshot(const StatusMessage& status, const ClockBound& clock_bound,
                                    std::int64_t now_ns) noexcept;

@@ -150,8 +150,11 @@ void FeedAdmission::publish_held_jump(std::int64_t now_ns) noexcept {
   if (held_jump_.is_empty()) return;
   const std::uint64_t message_count = held_jump_.get_message_count();
   held_jump_.clear();
+  const bool is_loss_stated = reported_sequence_ == position_.next_sequence;
   static_cast<void>(publish_numbered(held_jump_.get_call(), message_count, now_ns));
-  if (held_jump_.precedes_loss()) report_loss(now_ns);
+  if (!held_jump_.precedes_loss()) return;
+  if (is_loss_stated) number_stated_loss();
+  report_refusal(position_.session_id, now_ns);
 }
 
 inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std::uint64_t message_count,
@@ -283,11 +286,37 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  stated_sequence_ = position_.next_sequence;
+  number_stated_loss();
   // Unsequenced heartbeats may precede a sequenced session.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_)))
     has_pending_loss_ = true;
   report_refusal(position_.session_id, now_ns);
+}
+
+// Reports at one sequence are one loss, unless a snapshot lies between them. The first report of a handler that is
+// behind the stream may only repeat an earlier one, as in a rewind.
+void FeedAdmission::number_stated_loss() noexcept {
+  if (position_.session_id == 0 || is_private_session(position_.session_id)) return;
+  const std::uint64_t sequence = position_.next_sequence;
+  const bool is_in_stream = is_stream_in(position_.session_id);
+  if (is_in_stream) adopt_coverage(stream_.coverage);
+  const StatedLoss known = get_reached_loss(sequence);
+  const bool is_first_report = std::exchange(reported_sequence_, sequence) != sequence;
+  const bool may_repeat = is_first_report && is_in_stream && is_earlier(position_, stream_.get_feed_position());
+  if (known.sequence != sequence) return raise_stated_loss({sequence, 1});
+  if (!may_repeat && (known == snapshot_loss_ || !sink_.needs_snapshot()))
+    raise_stated_loss({sequence, known.count + 1});
+}
+
+void FeedAdmission::adopt_coverage(const FeedCoverage& coverage) noexcept {
+  raise_stated_loss(coverage.stated_loss);
+  if (coverage.has_snapshot_at_loss()) snapshot_loss_ = std::max(snapshot_loss_, coverage.stated_loss);
+}
+
+void FeedAdmission::raise_stated_loss(const StatedLoss& stated_loss) noexcept {
+  reached_loss_ = get_reached_loss(position_.next_sequence);
+  if (stated_loss.sequence <= position_.next_sequence) reached_loss_ = std::max(reached_loss_, stated_loss);
+  highest_loss_ = std::max(highest_loss_, stated_loss);
 }
 
 // No later message need show the loss, since the handler may use the sequence again.
@@ -296,7 +325,7 @@ void FeedAdmission::report_refusal(std::uint64_t session_id, std::int64_t now_ns
   if (session_id == position_.session_id) {
     has_loss_ = true;
     held_jump_.record_loss();
-    sink_.apply_gap(position_.next_sequence, stated_sequence_ != position_.next_sequence, now_ns);
+    sink_.apply_gap(position_.next_sequence, true, now_ns);
   } else if (!is_private_session(session_id) && !is_earlier({session_id, 2}, position_)) {
     refused_session_id_ = session_id;
   }
@@ -405,7 +434,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   }
   if (first.session_id == refused_session_id_ || (has_pending_loss_ && !is_private)) [[unlikely]] {
     refused_session_id_ = 0;
-    has_pending_loss_ = false;
+    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) number_stated_loss();
     report_refusal(first.session_id, now_ns);
   }
   return PublishResult::kAccepted;
@@ -419,7 +448,8 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   held_jump_.clear();
   has_snapshot_start_ = has_conflict_ = has_loss_ = false;
   oldest_ = newest_ = {};
-  stated_sequence_ = 0;
+  highest_loss_ = reached_loss_ = snapshot_loss_ = {};
+  reported_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
   times_ = {};
   sink_.start_session(now_ns);

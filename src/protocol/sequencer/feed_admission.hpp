@@ -32,8 +32,11 @@ class FeedAdmission {
   PublishResult admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   PublishResult admit_heartbeat(const FeedHeartbeat& heartbeat, std::int64_t now_ns) noexcept;
   PublishResult admit_snapshot(const FeedSnapshot& snapshot, std::int64_t now_ns) noexcept;
-  // A feed gap at the present position, as for a refused call. Before the first session, it waits for that.
+  // A feed gap at the present position, and in a sequenced session a new StatedLoss. Before the first session, it waits
+  // for that.
   void report_loss(std::int64_t now_ns) noexcept;
+  // Takes the stated loss of any table of this session. The sink must then give its own table the feed gap.
+  void adopt_coverage(const FeedCoverage& coverage) noexcept;
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void add_clock_sample(const SourceClockSample& sample) noexcept { source_clock_.add_sample(sample); }
@@ -58,11 +61,15 @@ class FeedAdmission {
 
   // Its session_id is 0 before the first message.
   [[nodiscard]] const FeedPosition& get_position() const noexcept { return position_; }
-  [[nodiscard]] StateVersion get_version() const noexcept { return {generation_, position_}; }
+  [[nodiscard]] StateVersion get_version() const noexcept {
+    return {generation_, position_, get_reached_loss(position_.next_sequence)};
+  }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
-  // The position of the session's last report_loss, or 0. Every other handler may have that loss too, and learn of it
-  // later.
-  [[nodiscard]] std::uint64_t get_stated_sequence() const noexcept { return stated_sequence_; }
+  // The highest stated loss that a table before the message next_sequence must include.
+  [[nodiscard]] StatedLoss get_reached_loss(std::uint64_t next_sequence) const noexcept {
+    if (highest_loss_.sequence <= next_sequence) return highest_loss_;
+    return reached_loss_.sequence <= next_sequence ? reached_loss_ : StatedLoss{};
+  }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The number of calls that have stated the time of the state.
   [[nodiscard]] std::uint64_t get_timed_call_count() const noexcept { return timed_call_count_; }
@@ -97,6 +104,8 @@ class FeedAdmission {
   // False if it is still held, and `call` is therefore a repeat.
   [[nodiscard]] bool resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
+  void number_stated_loss() noexcept;
+  void raise_stated_loss(const StatedLoss& stated_loss) noexcept;
   void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
 
@@ -125,7 +134,10 @@ class FeedAdmission {
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
-  std::uint64_t stated_sequence_ = 0;
+  StatedLoss highest_loss_;              // Of any handler. It can be ahead of the position.
+  StatedLoss reached_loss_;              // The highest at or before the position, as of the last raise_stated_loss.
+  StatedLoss snapshot_loss_;             // The highest that a snapshot at its own sequence is known to have followed.
+  std::uint64_t reported_sequence_ = 0;  // Of this handler's last report_loss.
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;

@@ -34,7 +34,8 @@ class FeedSink {
 
   // The feed is at FeedAdmission::get_position, with no instruments. Any earlier messages of the session are missing.
   virtual void start_session(std::int64_t now_ns) noexcept = 0;
-  // Messages before next_sequence, or a call for it, are missing. If is_local, another publisher may have them.
+  // Messages before next_sequence, or a call for it, are missing. If is_local, another publisher may have them,
+  // unless FeedAdmission::get_reached_loss has risen.
   virtual void apply_gap(std::uint64_t next_sequence, bool is_local, std::int64_t now_ns) noexcept = 0;
   virtual void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept = 0;
   // True if its table has a feed gap that no snapshot has followed.
