@@ -26,12 +26,13 @@ void FeedQueue::admit_calls(FeedAdmission& admission) noexcept {
     const Entry& first = calls_[index++ & mask];
     const std::uint64_t update_begin = first.update_end - first.update_count;
     std::uint64_t update_end = first.update_end;
-    // The last call stays apart, so that the admission has the exact times of its position.
+    // The last message stays apart, also before a heartbeat, so that the admission has the exact times of its position.
     for (; index + 1 < end && !first.is_one_message && first.update_count != 0; ++index) {
       const Entry& next = calls_[index & mask];
       __builtin_prefetch(&calls_[std::min(index + kPrefetchDistance, end - 1) & mask]);
       __builtin_prefetch(&updates_[next.update_end & mask]);
-      if (next.is_one_message || next.update_count == 0 || ((next.update_end - 1) ^ update_begin) > mask ||
+      if (next.is_one_message || next.update_count == 0 || calls_[(index + 1) & mask].update_count == 0 ||
+          ((next.update_end - 1) ^ update_begin) > mask ||
           next.feed_time_ns - first.feed_time_ns > max_merged_feed_ns_ ||
           static_cast<std::uint64_t>(next.arrival_time_ns - first.arrival_time_ns) > kMaxMergedNs) {
         break;

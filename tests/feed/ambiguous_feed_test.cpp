@@ -99,6 +99,27 @@ TEST_F(AmbiguousFeed, EarlierRunAtASnapshotStartIsAConflict) {
   EXPECT_EQ(admit_message(10, {make_bid(101)}), kFeedConflict);
 }
 
+TEST(AmbiguousLiveFeed, PartOfAMisnumberedDatagramDoesNotConfirmAnother) {
+  for (const bool is_misnumbered : {true, false}) {
+    CheckingFeedSink sink(8, true);
+    const std::vector updates(35, make_quote(0, 1, {100, 101, 1, 1}));
+    const auto admit_part = [&](std::uint64_t first_sequence) {
+      const std::int64_t start_ns = CheckingFeedSink::kWallOffsetNs;
+      return sink.admission.admit_batch({start_ns, first_sequence, start_ns + sink.now_ns, sink.now_ns, updates},
+                                        sink.now_ns);
+    };
+    ASSERT_EQ(admit_part(1), PublishResult::kAccepted);
+    sink.now_ns += kMillisecondNs;
+    for (const std::uint64_t first_sequence : {1'000'000, 1'000'035, 1'000'070})
+      ASSERT_EQ(admit_part(first_sequence), PublishResult::kAccepted);
+    sink.now_ns += kMillisecondNs;
+    EXPECT_EQ(admit_part(is_misnumbered ? 141 : 1'000'105), PublishResult::kAccepted);
+    EXPECT_EQ(sink.admission.get_position().next_sequence, is_misnumbered ? 176U : 1'000'140U);
+    EXPECT_EQ(sink.get_table().get_position().next_sequence, is_misnumbered ? 1 + 2 * 35 + 2U : 1 + 5 * 35 + 1U);
+    EXPECT_EQ(sink.get_violation(), "");
+  }
+}
+
 class QuietLinkedFeed : public LinkedAdmissionFixture {
  protected:
   void SetUp() override { ASSERT_EQ(admit_message(1, make_opening(100)), kAccepted); }

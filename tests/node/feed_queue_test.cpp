@@ -75,6 +75,19 @@ StoredCall make_call(std::uint64_t sequence, std::span<const Update> updates, bo
   return {{kSessionStartNs, sequence, kSessionStartNs + time_ns, time_ns, updates}, is_one_message};
 }
 
+TEST(FeedQueue, RepeatOfTheLastMessageBeforeAHeartbeatIsNoConflict) {
+  AdmittedFeed feed;
+  const std::array updates{make_bid(100)};
+  for (std::uint64_t sequence = 1; sequence <= 8; ++sequence)
+    ASSERT_EQ(feed.publish_call(make_call(sequence, updates)), PublishResult::kAccepted);
+  StoredCall heartbeat = make_call(50, {}, false);
+  heartbeat.batch.first_sequence = 9;
+  ASSERT_EQ(feed.publish_call(heartbeat), PublishResult::kAccepted);
+  ASSERT_EQ(feed.queued_count, 8U);
+  feed.queue.admit_calls(feed.admission);
+  EXPECT_EQ(make_call(8, updates).get_call().admit_to(feed.admission, get_time_ns()), PublishResult::kAccepted);
+}
+
 TEST(FeedQueue, GivesTheResultsAndUpdatesOfDirectCalls) {
   AdmittedFeed direct;
   AdmittedFeed queued;

@@ -93,11 +93,11 @@ TEST_F(MessageDecoderTest, EveryMessageIsAcceptedWithOneMoreField) {
 }
 
 TEST_F(MessageDecoderTest, FieldThatTheSenderLacksIsZero) {
-  context.send_message(2, Port::kWriter, StatusMessage{.epoch_start = {.feed_generation = 9}, .nonce = 7});
+  context.send_message(2, Port::kWriter, StatusMessage{.coverage = {.stated_loss = {.count = 9}}, .nonce = 7});
   const Bytes shorter = resize_body(sent_bytes, -8, writer);
-  EXPECT_EQ(decode_from(sent_bytes)->read<StatusMessage>().epoch_start.feed_generation, 9U);
+  EXPECT_EQ(decode_from(sent_bytes)->read<StatusMessage>().coverage.stated_loss.count, 9U);
   const auto status = decode_from(shorter)->read<StatusMessage>();
-  EXPECT_EQ(status.epoch_start.feed_generation, 0U);
+  EXPECT_EQ(status.coverage.stated_loss.count, 0U);
   EXPECT_EQ(status.nonce, 7U);
 }
 

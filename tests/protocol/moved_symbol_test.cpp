@@ -15,7 +15,7 @@ TEST(MovedSymbol, InAGapOfASharedFeedIsNoDifference) {
     standby.start_session({.position = {.session_id = 1, .next_sequence = 1}});
     const std::array updates{define_symbol(0, "IBM"), define_symbol(1, "IBM"), define_symbol(2, "BAC")};
     standby.apply_updates({.first_sequence = 1, .updates = std::span(updates).first(1)}, 0);
-    standby.apply_gap(3);
+    standby.apply_gap(3, {});
     standby.apply_updates({.first_sequence = 3, .updates = std::span(updates).last(1)}, 0);
 
     StateTable stream_table(4);

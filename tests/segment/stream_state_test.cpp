@@ -33,13 +33,13 @@ TEST(StreamState, RunAdvancesItLikeItsRecords) {
 }
 
 // Checkpoints hold these bytes. Programs of this release read the segments of later ones only if they stay in place.
-TEST(StreamState, HasTheLayoutOfSegmentFormat6) {
+TEST(StreamState, HasTheLayoutOfSegmentFormat7) {
   const StreamState state;
   const auto get_offset = [&](const auto& field) {
     return reinterpret_cast<std::uintptr_t>(&field) - reinterpret_cast<std::uintptr_t>(&state);
   };
-  EXPECT_EQ(get_offset(state.ring_position), 120U);
-  EXPECT_EQ(get_offset(state.install_partial_count), 328U);
+  EXPECT_EQ(get_offset(state.ring_position), 136U);
+  EXPECT_EQ(get_offset(state.install_partial_count), 344U);
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ TEST_F(NeedlessTakeover, LaterSnapshotOfTheStandbyCausesNone) {
   ++next_sequence_;
   send_updates_for(500 * kMillisecondNs, make_bid(101));
   ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
-  send_updates_for(kMillisecondNs, make_bid(102));
+  send_message({make_bid(102)});  // Once it has seen the stream's snapshot, the standby needs none.
   ASSERT_EQ(load_snapshot(kStandby, make_opening(102)), PublishResult::kAccepted);
   send_updates_for(500 * kMillisecondNs, make_bid(103));
   EXPECT_EQ(get_fresh_bid(), 103);

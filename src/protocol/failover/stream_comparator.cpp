@@ -188,6 +188,7 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
     return instrument_id < writer.get_state().instrument_count ? writer.get_entry(instrument_id) : InstrumentState{};
   };
   const std::uint64_t count = table.get_entries().size();
+  std::uint64_t old_match_sequence = kNoMatch;  // Of its symbols from before its own feed gap.
   for (std::uint32_t instrument_id = 0; instrument_id < count && !is_diverged_; ++instrument_id) {
     const InstrumentState& own = table.get_entries()[instrument_id];
     const bool is_own_valid = has_valid_symbol(own, table.get_position());
@@ -200,12 +201,16 @@ bool StreamComparator::compare_symbols(const StateTable& table, const RetainedFe
                      has_valid_symbol(get_published_entry(published_id), writer.get_state()) &&
                      !later_definitions.has_any(instrument_id);
       if (is_diverged_ && !is_own_valid) moved_symbol_.emplace(own.symbol, published_id);
+      if (old_match_sequence == kNoMatch && published_id == instrument_id &&
+          has_valid_symbol(published, writer.get_state()) && !later_definitions.has_non_refresh(instrument_id))
+        old_match_sequence = published.sequence;
       continue;
     }
     if (!has_match() && own.symbol == published.symbol && !later_definitions.has_non_refresh(instrument_id))
       match_sequence_ = published.sequence;
     is_diverged_ = own.symbol != published.symbol && !later_definitions.has_any(instrument_id);
   }
+  if (!has_match() && !is_diverged_) match_sequence_ = old_match_sequence;
   if (has_match() || is_diverged_ || is_feed_shared) return true;
   // A stream without any valid symbol still has those from before its feed gap. They match only if none differs.
   std::uint64_t match_sequence = kNoMatch;

@@ -113,6 +113,11 @@ bool PublisherCore::needs_snapshot() const noexcept {
   return session_id == 0 || (!is_private_session(session_id) && coverage.lacks_snapshot != 0);
 }
 
+bool PublisherCore::can_copy_stream() const noexcept {
+  const StreamState& segment = writer_.get_state();
+  return segment.instrument_count == 0 || (standby_.is_segment_verified() && segment.coverage <= get_table_coverage());
+}
+
 void PublisherCore::load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept {
   const StateVersion version = admission_.get_version();
   standby_.load_snapshot(version.position.next_sequence, version.stated_loss, updates);
@@ -319,10 +324,11 @@ void PublisherCore::poll(std::int64_t now_ns) noexcept {
   const FeedPosition& position = admission_.get_position();
   const bool is_awaiting_update =
       is_private_session(position.session_id) && is_empty(position) && is_feed_behind_segment();
-  set_readiness(is_replay_interrupted()     ? StandbyReadiness::kReplayInterrupted
-                : is_awaiting_update        ? StandbyReadiness::kReady
-                : admission_.has_conflict() ? StandbyReadiness::kFeedConflict
-                                            : StandbyReadiness::kFeedSilent);
+  set_readiness(is_replay_interrupted()             ? StandbyReadiness::kReplayInterrupted
+                : is_awaiting_update                ? StandbyReadiness::kReady
+                : admission_.has_conflict()         ? StandbyReadiness::kFeedConflict
+                : admission_.is_awaiting_messages() ? StandbyReadiness::kFeedUnverified
+                                                    : StandbyReadiness::kFeedSilent);
 }
 
 void PublisherCore::poll_active(std::int64_t now_ns) noexcept {

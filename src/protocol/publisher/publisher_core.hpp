@@ -99,6 +99,7 @@ class PublisherCore final : private FeedSink {
   void start_session(std::int64_t now_ns) noexcept override;
   void apply_gap(std::uint64_t next_sequence, bool is_local, std::int64_t now_ns) noexcept override;
   void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept override;
+  [[nodiscard]] bool can_copy_stream() const noexcept override;
   void load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept override;
   void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept override;
   void write_heartbeat(std::int64_t origin_time_ns) noexcept;

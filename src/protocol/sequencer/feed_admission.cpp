@@ -132,6 +132,8 @@ inline bool FeedAdmission::is_implausible_jump(const FeedBatch& call) const noex
 inline bool FeedAdmission::resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept {
   if (held_jump_.is_empty() || static_cast<std::uint64_t>(call.session_start_ns) != position_.session_id) [[likely]]
     return true;
+  // The arbiter releases a datagram in parts, and one must not confirm another.
+  if (is_feed_shared_ && held_jump_.try_append_call(call)) return false;
   const FeedBatch& held = held_jump_.get_call();
   if (call.first_sequence >= held.first_sequence + held_jump_.get_message_count()) {
     publish_held_jump(now_ns);
@@ -218,9 +220,12 @@ PublishResult FeedAdmission::admit_heartbeat(const FeedHeartbeat& heartbeat, std
   if (const PublishResult result = validate_call(call, now_ns); result != PublishResult::kAccepted) return result;
   if (!resolve_held_jump(call, now_ns)) return PublishResult::kOutOfSequence;
   const FeedPosition position{static_cast<std::uint64_t>(call.session_start_ns), call.first_sequence};
-  // Such a position discards no state: there is none yet, or the host's segment has all of it. A private session's
-  // heartbeats come from this process, so its jumps are true.
-  const bool may_move = is_private_session(position.session_id) || is_confirmed_by_stream(position) ||
+  heartbeat_position_ = position;
+  // Such a position discards no state: there is none yet, or the host's segment has all that the skipped messages could
+  // still give. A private session's heartbeats come from this process, so its jumps are true.
+  const bool may_skip_to_stream = is_confirmed_by_stream(position) &&
+                                  (is_feed_shared_ || has_loss_ || has_pending_loss_ || sink_.can_copy_stream());
+  const bool may_move = is_private_session(position.session_id) || may_skip_to_stream ||
                         confirm_jump(position, call.arrival_time_ns) ||
                         (is_empty(position) && is_empty(position_) &&
                          (position_.session_id == 0 || is_private_session(position_.session_id)));

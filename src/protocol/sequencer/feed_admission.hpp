@@ -75,6 +75,11 @@ class FeedAdmission {
   [[nodiscard]] std::uint64_t get_timed_call_count() const noexcept { return timed_call_count_; }
   // The age of the last such call when it arrived.
   [[nodiscard]] std::int64_t get_excess_delay_ns() const noexcept { return excess_delay_ns_; }
+  // True if its last heartbeat has the stream's position, but was refused since the handler may yet pass the messages.
+  [[nodiscard]] bool is_awaiting_messages() const noexcept {
+    return heartbeat_position_ != position_ && is_confirmed_by_stream(heartbeat_position_) &&
+           heartbeat_position_.session_id != 0;
+  }
   [[nodiscard]] bool has_conflict() const noexcept;
   // For the stream of an active publisher, which has every admitted update.
   [[nodiscard]] FeedMark make_mark() const noexcept;
@@ -101,7 +106,7 @@ class FeedAdmission {
   PublishResult publish_invalid_run(UpdateRun run, bool is_one_message, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool is_implausible_jump(const FeedBatch& call) const noexcept;
   // Publishes the held call if `call` follows it, and refuses it if `call` has a lower sequence and a later feed time.
-  // False if it is still held, and `call` is therefore a repeat.
+  // False if it is still held, and `call` is therefore a repeat or has become a part of it.
   [[nodiscard]] bool resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
   void number_stated_loss() noexcept;
@@ -132,6 +137,7 @@ class FeedAdmission {
   bool has_loss_ = false;                 // A refused call or a reported loss follows the newest message.
   bool has_pending_loss_ = false;         // report_loss preceded the first message of any session.
   std::uint64_t refused_session_id_ = 0;  // A session that lost a call before it was entered.
+  FeedPosition heartbeat_position_;       // Of the last one.
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
   StatedLoss highest_loss_;              // Of any handler. It can be ahead of the position.

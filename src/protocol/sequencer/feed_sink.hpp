@@ -40,7 +40,10 @@ class FeedSink {
   virtual void apply_updates(const UpdateRun& run, std::int64_t origin_time_ns) noexcept = 0;
   // True if its table has a feed gap that no snapshot has followed.
   [[nodiscard]] virtual bool needs_snapshot() const noexcept = 0;
-  // Replaces such a table by `updates`, which are not validated, and are exact at FeedAdmission::get_position.
+  // True if it loses no state by skipping the messages up to the position of its host's segment.
+  [[nodiscard]] virtual bool can_copy_stream() const noexcept { return true; }
+  // Replaces a table that needs a snapshot by `updates`, which are not validated, and are exact at
+  // FeedAdmission::get_position.
   virtual void load_snapshot(std::span<const Update> updates, std::int64_t now_ns) noexcept = 0;
   // Ends each call, also one without updates: the state is exact as of next_sequence and times.origin_ns.
   virtual void confirm_position(std::uint64_t next_sequence, const FeedTimes& times) noexcept = 0;

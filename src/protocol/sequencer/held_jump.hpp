@@ -24,6 +24,17 @@ class HeldJump {
     message_count_ = message_count;
     precedes_loss_ = false;
   }
+  // For a further part of the held datagram, which has its feed time. Both have one update for each message.
+  [[nodiscard]] bool try_append_call(const FeedBatch& call) noexcept {
+    if (call.feed_time_ns != call_.feed_time_ns || call.first_sequence != call_.first_sequence + message_count_ ||
+        call.updates.empty() || updates_.size() + call.updates.size() > kMaxUpdateCount || precedes_loss_) {
+      return false;
+    }
+    updates_.insert(updates_.end(), call.updates.begin(), call.updates.end());
+    call_.updates = updates_;
+    message_count_ += call.updates.size();
+    return true;
+  }
   // Updates after the held call are lost, so a feed gap must follow it too.
   void record_loss() noexcept { precedes_loss_ = true; }
   void clear() noexcept { message_count_ = 0; }
