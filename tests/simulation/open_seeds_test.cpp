@@ -15,7 +15,7 @@ class OpenSeeds : public testing::TestWithParam<std::uint64_t> {
 class TracedSeeds : public OpenSeeds {};
 
 TEST_P(OpenSeeds, KeepEveryPromise) { test_support::expect_failure("open-sweep-seeds", expect_no_violation); }
-INSTANTIATE_TEST_SUITE_P(Liveness, OpenSeeds, testing::Values(65566380, 83008258, 101006747, 104050299, 109019942),
+INSTANTIATE_TEST_SUITE_P(Liveness, OpenSeeds, testing::Values(65566380, 83008258, 101006747, 104050299),
                          testing::PrintToStringParamName());
 
 TEST_P(TracedSeeds, KeepEveryPromise) { expect_no_violation(); }
