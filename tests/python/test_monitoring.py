@@ -100,6 +100,7 @@ def test_more_readers_than_the_writer_has_descriptors_are_all_reported(cluster):
     with ExitStack() as readers:
         for _ in range(100):
             readers.enter_context(open_reader(cluster))
+        wait_until(lambda: read_metric(cluster, "readers") == [100], "a scan has found every reader")
         time.sleep(0.5)  # Several scans of the statistics directory.
         assert read_metric(cluster, "readers") == [100]
         assert read_metric(cluster, "process_id") == [publisher.pid]
