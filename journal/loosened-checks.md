@@ -245,7 +245,7 @@ It covers 98270a7e to 45e1882c. The reviewer wrote none of them.
 
 ## Eighth review
 
-It covers what became looser from 27ef8a3 to e112b2a5. The reviewer wrote none of those changes. The verdicts are model-labelled, and by reading unless a row names a run.
+It covers what became looser from 27ef8a3 to e112b2a5, and the simulation's changes of 5b4cafcc to ddc967b9. The reviewer wrote none of those changes. The verdicts are model-labelled, and by reading unless a row names a run.
 
 ### Restored
 
@@ -289,6 +289,17 @@ It covers what became looser from 27ef8a3 to e112b2a5. The reviewer wrote none o
 | `SharedOutage` | 4,096 needless bytes of repairs. Its request counts are exact | A server whose first updates already have a fitted layout |
 | `ReturnsToARootThatWasPreempted` | The same fault with forwarding, whose parity hides the loss that the test needs | A case with a loss that parity cannot repair |
 | A lagging stream is replaced after 250 ms; no checksum covers a whole snapshot | These are changes of the product. P5's 500 ms is still asserted, and the checkers compare each installed table with the feed | The earlier mechanisms |
+
+### Stated losses
+
+| Change | Verdict |
+|---|---|
+| `check_stated_losses` holds for any one handler's loss; `can_supply_state` excuses no late standby | Restored, and the second is stricter than in 0.4.0. Every case of that release's stated_loss_test.cpp exists again, without an expected failure |
+| `follow_stated_loss` | Stricter than in 0.4.0: the publisher's loss must have a sequence and a count that handlers reported, so one that is too high fails. Still looser than in 27ef8a3: the moment is the publisher's, so one that learns of a loss late is excused for the updates since it. The session is not compared |
+| Seeds 83013166 and 109019942 left `OpenSeeds` | They take other paths now. Nothing shows that [their causes](bugs/open-sweep-seeds.md) are fixed, and those have no test |
+| `LaterSnapshotOfTheStandbyCausesNone` loads the standby's snapshot after one message instead of 1 ms | Another case, with the same assertions. A snapshot that the standby loads after it has seen the stream's is no longer covered there |
+
+A sweep for this review found a regression. With `--with reported_losses`, seeds 450005074, 450006218, 450006369 and 450006795 of 1,500 leave a reader blind on ddc967b9: it refuses a new segment that lacks a stated loss which it has seen.
 
 ### Feed repair and shared ports in the random mix
 
