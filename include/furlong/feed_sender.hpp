@@ -57,7 +57,7 @@ class FeedSender {
     static_cast<void>(send(std::span<const Update>(), arrival_time_ns));
   }
 
-  // States that the input lost updates. Every field is invalid until the program sends it again.
+  // Tells readers at once that the input lost updates. Every field is invalid until the program sends it again.
   void report_feed_gap() noexcept;
   // For a new trading day: forgets every instrument, so that the next call starts a later session.
   void end_session() noexcept;

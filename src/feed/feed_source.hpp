@@ -39,6 +39,9 @@ class FeedSource {
   // A new reply to a probe of the sender's clock, if there is one. It is cheap enough to precede every poll.
   [[nodiscard]] virtual std::optional<SourceClockSample> take_clock_sample() noexcept { return std::nullopt; }
 
+  // The admission has accepted the last message or heartbeat.
+  virtual void confirm_message() noexcept {}
+
   // For an operator's reset of the feed: no sequence counts as yielded any more.
   virtual void forget_positions() noexcept {}
 

@@ -1,9 +1,29 @@
 #include "node/feed_publisher.hpp"
 
+#include <sched.h>
+
+#include <cerrno>
+#include <optional>
+#include <system_error>
+
 #include "feed/feed_factory.hpp"
 #include "os/logger.hpp"
 
 namespace furlong {
+namespace {
+
+// Empty on a machine with more than CPU_SETSIZE CPUs.
+std::optional<cpu_set_t> read_affinity() noexcept {
+  cpu_set_t cpus;
+  return sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? std::optional(cpus) : std::nullopt;
+}
+
+void set_affinity(const std::optional<cpu_set_t>& cpus) {
+  if (cpus && sched_setaffinity(0, sizeof(*cpus), &*cpus) != 0)
+    throw std::system_error(errno, std::generic_category(), "cannot set the affinity of the publishing thread");
+}
+
+}  // namespace
 
 FeedPublisher::FeedPublisher(const Config& config, const HostConfig& host)
     : config_(config),
@@ -14,9 +34,16 @@ FeedPublisher::FeedPublisher(const Config& config, const HostConfig& host)
 
 void FeedPublisher::start() {
   const ClusterConfig& cluster = config_.cluster;
+  const std::optional<cpu_set_t> unpinned_cpus = read_affinity();
   node_ = std::make_unique<PublisherNode>(
       cluster, host_, PublisherNode::Options{.is_feed_shared = is_feed_shared_, .is_replay = !is_feed_shared_});
-  if (!source_) source_ = make_feed_source(config_.feed, cluster, host_, &node_->get_host().get_context().counters);
+  if (!source_) {
+    // The node has pinned this thread to writer_cpu, which the source's threads must not inherit.
+    const std::optional<cpu_set_t> pinned_cpus = read_affinity();
+    set_affinity(unpinned_cpus);
+    source_ = make_feed_source(config_.feed, cluster, host_, &node_->get_host().get_context().counters);
+    set_affinity(pinned_cpus);
+  }
   if (RacingInputs* const inputs = node_->get_racing_inputs())
     inputs->set_line_racer(source_->start_line_racer(cluster, inputs->get_writer()));
 }
@@ -34,7 +61,7 @@ void FeedPublisher::poll_feed() {
   if (const std::optional<SourceClockSample> sample = source_->take_clock_sample()) [[unlikely]]
     node_->add_clock_sample(*sample);
   const FeedBatch* const polled = source_->poll(now_ns);
-  if (polled != nullptr) node_->admit_batch(*polled, now_ns);
+  if (polled != nullptr && node_->admit_batch(*polled, now_ns)) source_->confirm_message();
   const bool has_input = polled != nullptr || source_->has_backlog();
   busy_timer_.record_pass(node_->get_host().get_context().counters, now_ns, has_input);
   if (has_input) {

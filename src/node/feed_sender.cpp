@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <optional>
 #include <utility>
@@ -92,8 +93,6 @@ class PartitionSender {
     }
     // Refreshes share the updates' system call.
     collect_refreshes(LineSender::get_batch_size() - std::min(updates.size(), LineSender::get_batch_size() / 2));
-    if (std::exchange(has_unsent_jump_, false) && buffer_.empty() && updates.empty()) [[unlikely]]
-      buffer_.push_back(make_invalidation(0, 0, 0));  // A heartbeat does not move the publishers' position.
     const std::size_t copied_count =
         buffer_.empty() ? 0 : std::min(updates.size(), buffer_.capacity() - buffer_.size());
     std::ranges::copy(updates.first(copied_count), std::back_inserter(buffer_));
@@ -104,14 +103,20 @@ class PartitionSender {
 
   // The jump in the sequence shows the gap, also if the next datagrams are lost.
   void report_feed_gap() noexcept {
-    has_unsent_jump_ = next_sequence_++ != 1;
+    ++next_sequence_;
     if (refresh_cycle_) refresh_cycle_->apply_entry(make_feed_gap(0), time_ns_);
+    if (!has_updates_) return;  // An update would supersede another sender's session.
+    now_ns_ = get_time_ns();
+    send_batch(std::array{make_invalidation(0, 0, 0)});  // A heartbeat does not move the publishers' position.
   }
 
   void end_session() {
+    if (std::exchange(has_updates_, false)) {
+      now_ns_ = get_time_ns();
+      send_batch({});  // It reveals a loss at the end.
+    }
     session_start_ns_ = 0;
     next_sequence_ = 1;
-    has_unsent_jump_ = false;
     if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
   }
 
@@ -147,6 +152,7 @@ class PartitionSender {
     const FeedBatch message{session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates};
     lines_.send(line_index_, message, clock_.get_constant_offset_ns(), now_ns_);
     next_sequence_ += updates.size();
+    has_updates_ = has_updates_ || !updates.empty();
   }
 
   // As a publisher does, so that a refresh never restates a value that an invalid update could have changed, and never
@@ -174,7 +180,7 @@ class PartitionSender {
   std::uint64_t next_sequence_ = 1;
   std::int64_t time_ns_ = 0;  // The latest arrival time that was sent.
   std::int64_t now_ns_ = 0;   // At the start of the current call.
-  bool has_unsent_jump_ = false;
+  bool has_updates_ = false;  // This session has sent one.
 };
 
 }  // namespace

@@ -56,17 +56,18 @@ PublisherNode::~PublisherNode() {
   if (is_active() && std::uncaught_exceptions() == 0) core_.announce_stop();  // An error is no clean stop.
 }
 
-void PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
+bool PublisherNode::admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept {
   const bool may_race = racing_inputs_ && is_active();
   if (may_race && core_.race_batch(batch, now_ns)) {
     if (publication_.is_sample_due(now_ns)) sample_call(batch, now_ns);
-    return;
+    return true;
   }
   const PublishResult result = admit_feed_call({batch}, now_ns, false);
   if (may_race) core_.start_race();
   if (result != PublishResult::kAccepted && result != PublishResult::kOutOfSequence) {
     last_rejection_.store(result, std::memory_order_relaxed);
   }
+  return result == PublishResult::kAccepted;
 }
 
 void PublisherNode::poll_if_due(std::int64_t now_ns) noexcept {

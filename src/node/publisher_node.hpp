@@ -48,7 +48,8 @@ class PublisherNode {
   }
   bool poll() noexcept;
   // For a caller that can tell when its feed is idle. It calls poll_if_due while the feed is not, and otherwise poll.
-  void admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
+  // True if the batch was accepted.
+  bool admit_batch(const FeedBatch& batch, std::int64_t now_ns) noexcept;
   void poll_if_due(std::int64_t now_ns) noexcept;
   // Of admit_batch, apart from kOutOfSequence, which the monitor logs if it persists. Any thread may call it.
   [[nodiscard]] PublishResult get_last_rejection() const noexcept {

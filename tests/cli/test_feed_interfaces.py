@@ -40,6 +40,14 @@ def test_sender_puts_each_line_on_its_interface(cluster):
     """)
 
 
+def test_sender_refuses_a_unicast_line_on_another_network_than_its_publisher(cluster):
+    run_script(cluster, """
+        sed -i 's/239.255.71.2:/0.0.0.0:/' cluster.toml
+        start_command "$1" feed cluster.toml --sleep
+        ! wait $! && grep -q "line_b.* interface=line2" command.log
+    """)
+
+
 def test_sender_follows_an_interface_that_is_created_again(cluster):
     run_script(cluster, """
         start_command "$1" feed cluster.toml --sleep

@@ -18,6 +18,8 @@ constexpr std::size_t kDatagramSize = 1472;
 constexpr Endpoint kSender{1, 1};
 constexpr Endpoint kPublisher{2, 2};
 
+constexpr Endpoint kOtherSender{9, 9};  // It answers nothing.
+
 using Bytes = std::vector<std::byte>;
 
 // A link of limited speed behind a queue that drops what does not fit, however small.
@@ -101,6 +103,12 @@ struct FeedPath {
     } while (!message.updates.empty());
   }
 
+  void send_other_datagram(std::int64_t session_start_ns, std::uint64_t first_sequence, std::size_t update_count) {
+    const std::vector<Update> updates(update_count, make_trade(0, 0, {}));
+    FeedBatch message{session_start_ns, first_sequence, session_start_ns + now_ns, 0, updates};
+    line.send(kPublisher, encoder.encode_batch(message));
+  }
+
   void lose_updates(std::size_t count) {
     const std::uint64_t loss_percent = std::exchange(line.loss_percent, 100);
     send_updates(count);
@@ -136,7 +144,8 @@ struct FeedPath {
     bool is_blocked = false;
     while (!is_blocked && !line.datagrams.empty() && line.datagrams.begin()->first <= now_ns) {
       ASSERT_EQ(decoder.decode_datagram(line.datagrams.begin()->second, datagram), FeedDropReason::kNone);
-      client.record_offer(0, kSender, datagram.session_start_ns, now_ns);
+      client.record_offer(0, datagram.session_start_ns == kStartNs ? kSender : kOtherSender, datagram.session_start_ns,
+                          now_ns);
       if (has_second_line) client.record_offer(1, kSender, datagram.session_start_ns, now_ns);
       datagram.arrival_time_ns = arrival_bound_ns;
       is_blocked = arbiter.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
@@ -145,12 +154,14 @@ struct FeedPath {
     }
     if (!is_blocked) arrival_bound_ns = now_ns;
     take_messages();
-    if (const auto request = client.make_request(now_ns))
+    if (const auto request = client.make_request(now_ns); request && request->destination == kSender)
       (request->line_index == 0 ? requests : second_requests).send(request->destination, {request->bytes});
   }
 
   void take_messages() {
     while (const FeedBatch* message = arbiter.take_message(now_ns)) {
+      if (message->session_start_ns != kStartNs) continue;
+      if (!message->updates.empty() || message->first_sequence == next_sequence) arbiter.confirm_message();
       if (message->updates.empty()) {
         heartbeat_sequence = message->first_sequence;
         continue;
@@ -211,6 +222,78 @@ TEST_F(FeedRepairTest, HeartbeatRevealsATailLossAndDoesNotPassIt) {
   run_steps(4 * kMillisecondNs);
   EXPECT_TRUE(is_complete());
   EXPECT_EQ(heartbeat_sequence, 501U);
+}
+
+// Idle senders have later sessions, some with a reported gap or an impossible start. Superseded ones have holes.
+TEST(FeedRepair, IdleAndSupersededSendersChangeNeitherTheUpdatesNorTheirDelay) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    std::array<std::int64_t, 2> max_delays_ns{};
+    for (const bool has_other_senders : {false, true}) {
+      std::mt19937_64 random(seed);
+      FeedPath path;
+      path.run_steps(5 * kMillisecondNs, 1);
+      const std::uint64_t sender_count = 1 + seed % 8;
+      for (std::uint64_t step = 0; step < 300; ++step) {
+        const auto index = static_cast<std::int64_t>(1 + random() % sender_count);
+        const std::int64_t idle_start_ns = kStartNs + (index == 5 ? 3600 * kSecondNs : index);
+        if (has_other_senders && (index + seed) % 2 == 0) path.send_other_datagram(kStartNs - index, 1 + 3 * step, 2);
+        if (has_other_senders && (index + seed) % 2 != 0) path.send_other_datagram(idle_start_ns, 1 + index / 3, 0);
+        if (random() % 20 == 0) path.lose_updates(1 + random() % 100);
+        path.run_steps(kMillisecondNs, random() % 3);
+      }
+      path.run_steps(20 * kMillisecondNs);
+      ASSERT_TRUE(path.is_complete()) << "seed=" << seed;
+      max_delays_ns[has_other_senders ? 1 : 0] = path.max_delay_ns;
+    }
+    ASSERT_LE(max_delays_ns[1], max_delays_ns[0] + kMillisecondNs) << "seed=" << seed;
+  }
+}
+
+TEST(FeedRepair, FirstLossAfterAnAcceptedHeartbeatIsRepaired) {
+  FeedPath path(1U << 20U, 4096, kSecondNs);
+  path.arrival_bound_ns = path.now_ns = 2 * kSecondNs;
+  path.next_sequence = path.end_sequence = 500;  // As in the segment of a restarted publisher.
+  path.run_steps(5 * kMillisecondNs);
+  path.lose_updates(10);
+  path.run_steps(20 * kMillisecondNs, 1);
+  path.run_steps(5 * kMillisecondNs);
+  EXPECT_TRUE(path.is_complete());
+}
+
+TEST_F(FeedRepairTest, LastUpdatesOfASessionAreRepairedAfterTheNextOneHasStarted) {
+  lose_updates(10);
+  send_updates(0);
+  for (const std::int64_t start_ns : {kStartNs + 1, kStartNs + 2}) {
+    FeedBatch heartbeat{start_ns, 1, start_ns};
+    server.retain_batch(encoder.encode_batch(heartbeat), now_ns);
+    send_other_datagram(start_ns, 1, 0);
+  }
+  for (int count = 0; count < 100; ++count, now_ns += kStepNs) {
+    while (const auto bytes = requests.take_datagram()) server.add_request(*bytes, kSender, answers);
+    server.send_repairs(now_ns);
+    poll_publisher();
+  }
+  EXPECT_TRUE(is_complete());
+}
+
+TEST_F(FeedRepairTest, DeadLineDelaysNoGapThatTheOtherHasRefused) {
+  client.record_offer(1, kOtherSender, kStartNs, now_ns);
+  run_steps(2 * kSecondNs);
+  ++end_sequence;
+  run_steps(20 * kMillisecondNs, 1);
+  EXPECT_EQ(gaps.size(), 1U);
+}
+
+TEST_F(FeedRepairTest, HoleEndsIfNoRequestCanBeSentAlthoughTheFeedContinues) {
+  lose_updates(1);
+  const std::vector updates{make_trade(0, 2, {})};
+  client.record_offer(0, kSender, kStartNs, now_ns);
+  ASSERT_EQ(arbiter.add_datagram({kStartNs, 2, kStartNs + now_ns, now_ns, updates}, now_ns),
+            LineArbiter::Result::kConsumed);
+  ASSERT_TRUE(client.make_request(now_ns));
+  client.remove_sender(0, kSender);
+  client.record_offer(0, kSender, kStartNs, now_ns);
+  EXPECT_FALSE(client.is_active());
 }
 
 TEST(FeedRepair, FirstDatagramOfASessionIsRepaired) {

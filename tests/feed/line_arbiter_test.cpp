@@ -135,6 +135,14 @@ TEST_F(LineArbiterTest, ImpossibleSessionStartsAndFeedTimesChangeNothing) {
   expect_hole_is_filled(3, 2);
 }
 
+TEST_F(LineArbiterTest, OrdersAnAdmittedSessionThatStartsAfterTheWallClock) {
+  constexpr std::int64_t kStartNs = 3600 * kSecondNs;
+  EXPECT_NE(add_datagram({9, 1, kStartNs, kStartNs}, 0), "");
+  arbiter_.confirm_message();
+  EXPECT_EQ(add_datagram({11, 1, kStartNs, kStartNs}, 1), "");
+  EXPECT_EQ(add_datagram({10, 1, kStartNs, kStartNs}, 1), fmt::format("{0}:10+1/{0}@1 {0}:11+1/{0}@1 ", kStartNs));
+}
+
 TEST_F(LineArbiterTest, OrdersEachSessionSeparately) {
   add_datagram({1, 2}, 0);
   EXPECT_EQ(add_datagram({2, 1, 100, 6}, 1), "");

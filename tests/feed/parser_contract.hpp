@@ -181,7 +181,7 @@ inline ContractResult check_repair_contract(std::string_view bytes) {
     poll_publisher();
     ++now_ns;
   }
-  for (const std::int64_t end_ns = now_ns + 2 * FeedRepairClient::kAnswerTimeoutNs; arbiter.get_missing_sequence() != 0;
+  for (const std::int64_t end_ns = now_ns + 2 * FeedRepairClient::kAnswerTimeoutNs; arbiter.has_missing_sequence();
        now_ns += kMillisecondNs) {
     if (now_ns > end_ns) return {"a hole waits beyond the answer timeout"};
     poll_publisher();

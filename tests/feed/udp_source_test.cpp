@@ -97,6 +97,32 @@ TEST_P(UdpSourceTest, ProbesTheClockOfASenderThatIsBehindTheWallClock) {
   EXPECT_LE(reply.probe_time_ns, get_time_ns());
 }
 
+TEST_P(UdpSourceTest, ProbesASenderWhoseDatagramIsNotTheLastOfItsLine) {
+  LineSender sender = make_line_sender(0);
+  LineSender superseded_sender = make_line_sender(0);
+  sender.send({kStartNs + 1, 1, kStartNs + 1});
+  superseded_sender.send(get_range(0, 10));
+  poll_until([&] { return received_.size() == 10; });
+  std::int64_t reply_count = 0;
+  poll_until([&] {
+    superseded_sender.send(get_range(10, 10));
+    sender.answer_requests(kStartNs + 1, [&] { return kStartNs + ++reply_count; });
+    return reply_count >= 3;
+  });
+}
+
+TEST_P(UdpSourceTest, ProbesALineThatHasOnlyRepeats) {
+  LineSender faster_sender = make_line_sender(0);
+  LineSender slower_sender = make_line_sender(1);
+  faster_sender.send(get_range(0, 10));
+  poll_until([&] { return received_.size() == 10; });
+  slower_sender.send(get_range(0, 10));
+  poll_until([&] {
+    slower_sender.answer_requests(kStartNs, [] { return kStartNs + 7; });
+    return source_->take_clock_sample().has_value();
+  });
+}
+
 TEST_P(UdpSourceTest, RepliesOfAnEarlierSessionDoNotHideThoseOfTheCurrentOne) {
   LineSender sender = make_line_sender(0);
   sender.send(get_range(0, 10));

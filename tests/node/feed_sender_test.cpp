@@ -142,6 +142,45 @@ TEST_F(FeedSenderTest, HeartbeatAfterAFeedGapShowsTheJumpWithAnUpdate) {
   EXPECT_THAT(send({}, kMillisecondNs), testing::IsEmpty());
 }
 
+TEST_F(FeedSenderTest, FeedGapNeedsNoFurtherCall) {
+  send(opening_, 0);
+  sender_.report_feed_gap();
+  const FeedBatch* batch = nullptr;
+  for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs; batch == nullptr || batch->updates.empty();
+       batch = source_.poll(poll_time_ns_ += kMillisecondNs)) {
+    ASSERT_LT(get_time_ns(), deadline_ns);
+  }
+  EXPECT_EQ(batch->first_sequence, 4U);
+}
+
+TEST_F(FeedSenderTest, FeedGapsBeforeTheFirstUpdateSendNoUpdate) {
+  for (int count = 0; count < 3; ++count) {
+    sender_.report_feed_gap();
+    EXPECT_THAT(send({}, kMillisecondNs), testing::IsEmpty());
+  }
+  EXPECT_EQ(sender_.get_position().next_sequence, 4U);
+}
+
+TEST_F(FeedSenderTest, EndOfASessionAndOfTheSenderRepeatTheLastPosition) {
+  for (const bool is_destroyed : {false, true}) {
+    FeedSender sender({.config_path = config_.path});
+    ASSERT_EQ(sender.send(opening_, get_time_ns()), PublishResult::kAccepted);
+    const auto session_start_ns = static_cast<std::int64_t>(sender.get_position().session_id);
+    if (is_destroyed) {
+      const FeedSender destroyed_sender = std::move(sender);
+    } else {
+      sender.end_session();
+    }
+    const FeedBatch* batch = nullptr;
+    for (const std::int64_t deadline_ns = get_time_ns() + 20 * kSecondNs;
+         batch == nullptr || !batch->updates.empty() || batch->session_start_ns != session_start_ns;
+         batch = source_.poll(get_time_ns())) {
+      ASSERT_LT(get_time_ns(), deadline_ns);
+    }
+    EXPECT_EQ(batch->first_sequence, 3U);
+  }
+}
+
 TEST_F(FeedSenderTest, RefreshRepeatsNoTradeWhileTheVolumeIsUnknown) {
   sender_.report_feed_gap();
   send(opening_, 0);
@@ -221,6 +260,7 @@ TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {
   const FeedBatch first = batches_.at(0);
   sender_.end_session();
   EXPECT_THAT(get_refreshed_kinds(), testing::IsEmpty());
+  std::erase_if(batches_, [&](const FeedBatch& batch) { return batch.session_start_ns == first.session_start_ns; });
   EXPECT_GT(batches_.at(0).session_start_ns, first.session_start_ns);
   EXPECT_EQ(batches_.at(0).first_sequence, 1U);
 }
@@ -301,6 +341,27 @@ TEST_F(QueuingFeedSenderTest, ChildOfForkContinuesTheSessionAndExitSendsTheQueue
   ASSERT_EQ(waitpid(child, &status, 0), child);
   EXPECT_EQ(status, 0);
   receive_quotes(100);
+}
+
+TEST_F(QueuingFeedSenderTest, ChildOfForkRepairsEveryOverflowWhileItsParentWaits) {
+  if (kHasSanitizer) GTEST_SKIP() << "the sanitizers report the parent's threads in the child";
+  std::fflush(nullptr);
+  const pid_t child = fork();
+  if (child == 0) {
+    // The parent's prober thread does not exist here, and nothing waits for it.
+    for (std::int64_t end_index = 300'001; end_index < 2'000'000 && !HasFailure(); end_index += 300'001) {
+      send_quotes(end_index - 1, 1000);
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      while (poll_quotes() || source_.has_backlog()) continue;
+      send_quotes(end_index);  // It reveals the loss.
+      receive_quotes(end_index);
+    }
+    std::fflush(nullptr);
+    _exit(HasFailure() || (*counters_)[Counter::kFeedRepairDatagrams].get() == 0 ? 1 : 0);
+  }
+  int status = -1;
+  ASSERT_EQ(waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
 }
 
 TEST_F(QueuingFeedSenderTest, SignalHandlerMayExitInsideACall) {

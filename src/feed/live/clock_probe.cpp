@@ -22,8 +22,9 @@ constexpr std::size_t kMaxReplySize = 512;
 constexpr int kMaxReplyCount = 1024;  // Of one call. More than a socket buffer of the default size holds.
 // At the default drift rate, a bound loosens by 2 us between two probes.
 constexpr std::int64_t kProbeIntervalNs = 10 * kMillisecondNs;
-constexpr std::uint32_t kMaxUnansweredCount = 100;  // Of rounds of probes, before an error is logged.
-constexpr std::size_t kMaxSessionCount = 4;         // Of the replies that wait for the polling thread.
+constexpr std::uint32_t kMaxUnansweredCount = 100;    // Of rounds of probes, before an error is logged.
+constexpr std::int64_t kSenderTimeoutNs = kSecondNs;  // An endpoint that is silent for this much longer than another.
+constexpr std::int64_t kMinWakeIntervalNs = 100 * kMicrosecondNs;
 
 }  // namespace
 
@@ -57,10 +58,27 @@ SenderClockProber::~SenderClockProber() {
   eventfd_write(event_.get(), 1);
 }
 
-// Its messages have no age until the first reply, so that probe does not wait for the interval.
-void SenderClockProber::start_session(std::int64_t session_start_ns) noexcept {
-  latest_session_ns_.store(session_start_ns, std::memory_order_relaxed);
-  eventfd_write(event_.get(), 1);
+void SenderClockProber::record_datagram(const Endpoint& source, std::int64_t session_start_ns,
+                                        std::int64_t now_ns) noexcept {
+  const std::uint64_t endpoint = std::uint64_t{source.address} << 16U | source.port;
+  const auto get_datagram_time = [](const Sender& other) {
+    return other.datagram_time_ns.load(std::memory_order_relaxed);
+  };
+  const auto known = std::ranges::find_if(
+      senders_, [&](const Sender& other) { return other.endpoint.load(std::memory_order_relaxed) == endpoint; });
+  Sender& sender = known != senders_.end() ? *known : *std::ranges::min_element(senders_, {}, get_datagram_time);
+  const std::int64_t silence_ns = now_ns - get_datagram_time(sender);
+  const bool is_new = known == senders_.end() || sender.session_start_ns != session_start_ns;
+  if (!is_new && silence_ns < kProbeIntervalNs) [[likely]]
+    return;
+  sender.endpoint.store(endpoint, std::memory_order_relaxed);
+  sender.datagram_time_ns.store(now_ns, std::memory_order_relaxed);
+  sender.session_start_ns = session_start_ns;
+  // A new session's messages have no age until the first reply, so that probe does not wait for the interval.
+  if ((is_new || silence_ns >= kSenderTimeoutNs) && now_ns >= next_wake_ns_) {
+    next_wake_ns_ = now_ns + kMinWakeIntervalNs;
+    eventfd_write(event_.get(), 1);
+  }
 }
 
 void SenderClockProber::run_thread(const std::stop_token& stop_token) noexcept {
@@ -90,9 +108,13 @@ void SenderClockProber::run_thread(const std::stop_token& stop_token) noexcept {
 
 bool SenderClockProber::send_probes() noexcept {
   bool has_sender = false;
-  for (const std::atomic<std::uint64_t>& sender : senders_) {
-    const std::uint64_t endpoint = sender.load(std::memory_order_relaxed);
-    if (endpoint == 0) continue;
+  std::int64_t latest_time_ns = kNoTimeNs;
+  for (const Sender& sender : senders_)
+    latest_time_ns = std::max(latest_time_ns, sender.datagram_time_ns.load(std::memory_order_relaxed));
+  for (const Sender& sender : senders_) {
+    const std::uint64_t endpoint = sender.endpoint.load(std::memory_order_relaxed);
+    if (endpoint == 0 || latest_time_ns - sender.datagram_time_ns.load(std::memory_order_relaxed) > kSenderTimeoutNs)
+      continue;
     has_sender = true;
     const sockaddr_in address =
         to_socket_address({static_cast<std::uint32_t>(endpoint >> 16U), static_cast<std::uint16_t>(endpoint)});
@@ -110,8 +132,8 @@ void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples)
     const ssize_t size = recvfrom(socket_.get(), datagram.data(), datagram.size(), MSG_TRUNC,
                                   reinterpret_cast<sockaddr*>(&address), &address_size);
     if (size < 0) return;
-    const bool is_from_sender = std::ranges::any_of(senders_, [&](const std::atomic<std::uint64_t>& sender) {
-      return sender.load(std::memory_order_relaxed) >> 16U == to_endpoint(address).address;
+    const bool is_from_sender = std::ranges::any_of(senders_, [&](const Sender& sender) {
+      return sender.endpoint.load(std::memory_order_relaxed) >> 16U == to_endpoint(address).address;
     });
     if (!is_from_sender || size > std::ssize(datagram)) continue;
     const std::optional<ClockMessage> reply =
@@ -120,7 +142,7 @@ void SenderClockProber::receive_replies(std::vector<SourceClockSample>& samples)
     const SourceClockSample sample = make_clock_sample(*reply);
     const auto other = std::ranges::find(samples, sample.session_start_ns, &SourceClockSample::session_start_ns);
     if (other == samples.end()) {
-      if (samples.size() < kMaxSessionCount) samples.push_back(sample);
+      if (samples.size() < kMaxSenderCount) samples.push_back(sample);
     } else if (sample.get_offset_ns() > other->get_offset_ns()) {
       *other = sample;
     }

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "core/no_time.hpp"
 #include "furlong/clock.hpp"
 #include "os/mapping.hpp"
 #include "protocol/sequencer/source_clock.hpp"
@@ -48,8 +49,8 @@ class ClockCodec {
   EnvelopeReader envelope_reader_;
 };
 
-// The publisher's side. A thread of its own probes the last sender of each line, so the polling thread makes a system
-// call only when a sender or a session is new.
+// The publisher's side. A thread of its own probes every endpoint that has sent recently, of any line and session. The
+// polling thread makes a system call only when an endpoint or its session is new.
 class SenderClockProber {
  public:
   // The thread inherits the caller's affinity. Throws std::system_error.
@@ -58,14 +59,8 @@ class SenderClockProber {
   SenderClockProber& operator=(const SenderClockProber&) = delete;
   ~SenderClockProber();
 
-  // The polling thread calls these two, the first for each new datagram of a line.
-  void record_datagram(std::size_t line_index, const Endpoint& source, std::int64_t session_start_ns) noexcept {
-    const std::uint64_t sender = std::uint64_t{source.address} << 16U | source.port;
-    if (senders_[line_index].load(std::memory_order_relaxed) != sender) [[unlikely]]
-      senders_[line_index].store(sender, std::memory_order_relaxed);
-    if (session_start_ns > latest_session_ns_.load(std::memory_order_relaxed)) [[unlikely]]
-      start_session(session_start_ns);
-  }
+  // The polling thread calls these two, the first for each verified datagram.
+  void record_datagram(const Endpoint& source, std::int64_t session_start_ns, std::int64_t now_ns) noexcept;
   [[nodiscard]] std::optional<SourceClockSample> take_sample() noexcept {
     if (!has_sample_.load(std::memory_order_acquire)) [[likely]]  // Pairs with the store in run_thread.
       return std::nullopt;
@@ -75,7 +70,15 @@ class SenderClockProber {
   }
 
  private:
-  void start_session(std::int64_t session_start_ns) noexcept;
+  static constexpr std::size_t kMaxSenderCount = 16;
+
+  // Only the polling thread writes it.
+  struct Sender {
+    std::atomic<std::uint64_t> endpoint = 0;  // The address and the port, or 0.
+    std::atomic<std::int64_t> datagram_time_ns = kNoTimeNs;
+    std::int64_t session_start_ns = 0;
+  };
+
   void run_thread(const std::stop_token& stop_token) noexcept;
   // A failure is the same as a lost probe. False if no line has had a sender.
   bool send_probes() noexcept;
@@ -84,8 +87,8 @@ class SenderClockProber {
 
   ClockCodec codec_;  // Of its thread.
   std::uint64_t nonce_ = generate_run_id();
-  std::array<std::atomic<std::uint64_t>, 2> senders_{};  // The address and the port, or 0.
-  std::atomic<std::int64_t> latest_session_ns_ = 0;
+  std::array<Sender, kMaxSenderCount> senders_;
+  std::int64_t next_wake_ns_ = kNoTimeNs;
   std::atomic<bool> has_sample_ = false;  // While it is true, only the polling thread uses sample_.
   SourceClockSample sample_;
   FileDescriptor socket_;

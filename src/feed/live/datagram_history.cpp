@@ -28,34 +28,41 @@ DatagramHistory::DatagramHistory(std::size_t capacity_bytes)
   populate_pages(entries_);
 }
 
+void DatagramHistory::remove_entries(const auto& is_obsolete) noexcept {
+  for (Session* session : {&previous_, &current_}) {
+    while (session->begin_index != session->end_index && is_obsolete(session->begin_index))
+      session->begin_sequence = get_entry(session->begin_index++).end_sequence;
+  }
+}
+
 void DatagramHistory::add_datagram(std::span<const std::byte> bytes, std::int64_t now_ns) noexcept {
   const auto header = read_unaligned<FeedDatagramHeader>(bytes);
-  if (header.session_start_ns != session_start_ns_ || header.first_sequence < end_sequence_) [[unlikely]] {
-    session_start_ns_ = header.session_start_ns;
-    begin_index_ = end_index_;
-    begin_sequence_ = header.first_sequence;
+  if (header.session_start_ns != current_.start_ns || header.first_sequence < current_.end_sequence) [[unlikely]] {
+    if (header.session_start_ns != current_.start_ns && current_.begin_index != current_.end_index)
+      previous_ = current_;
+    current_ = {header.session_start_ns, header.first_sequence, 0, current_.end_index, current_.end_index};
   }
-  end_sequence_ = header.first_sequence + header.update_count;
+  current_.end_sequence = header.first_sequence + header.update_count;
   if (header.update_count == 0) return;
   const std::size_t capacity = bytes_.get_size();
   if (const std::size_t rest = capacity - end_position_ % capacity; rest < bytes.size()) end_position_ += rest;
   const std::uint64_t position = std::exchange(end_position_, end_position_ + bytes.size());
-  while (begin_index_ != end_index_ && (end_index_ - begin_index_ == entries_.get_size() ||
-                                        end_position_ - get_entry(begin_index_).position > capacity)) {
-    remove_oldest_entry();
-  }
+  remove_entries([&](std::uint64_t index) {
+    return current_.end_index - index >= entries_.get_size() || end_position_ - get_entry(index).position > capacity;
+  });
   std::memcpy(&bytes_[position % capacity], bytes.data(), bytes.size());
-  get_entry(end_index_++) = {end_sequence_, now_ns, position, static_cast<std::uint32_t>(bytes.size()),
-                             header.update_count};
+  get_entry(current_.end_index++) = {current_.end_sequence, now_ns, position, static_cast<std::uint32_t>(bytes.size()),
+                                     header.update_count};
 }
 
 void DatagramHistory::expire_datagrams(std::int64_t now_ns) noexcept {
-  while (begin_index_ != end_index_ && now_ns - get_entry(begin_index_).send_time_ns > kMaxAgeNs) remove_oldest_entry();
+  remove_entries([&](std::uint64_t index) { return now_ns - get_entry(index).send_time_ns > kMaxAgeNs; });
 }
 
-DatagramHistory::Datagram DatagramHistory::find_datagram(std::uint64_t sequence) const noexcept {
-  std::uint64_t low_index = begin_index_;
-  for (std::uint64_t high_index = end_index_; low_index != high_index;) {
+DatagramHistory::Datagram DatagramHistory::find_datagram(const Session& session,
+                                                         std::uint64_t sequence) const noexcept {
+  std::uint64_t low_index = session.begin_index;
+  for (std::uint64_t high_index = session.end_index; low_index != high_index;) {
     const std::uint64_t index = low_index + (high_index - low_index) / 2;
     if (get_entry(index).end_sequence <= sequence) {
       low_index = index + 1;
@@ -63,7 +70,7 @@ DatagramHistory::Datagram DatagramHistory::find_datagram(std::uint64_t sequence)
       high_index = index;
     }
   }
-  if (low_index == end_index_) return {{end_sequence_, end_sequence_}};
+  if (low_index == session.end_index) return {{session.end_sequence, session.end_sequence}};
   const Entry& entry = get_entry(low_index);
   return {{entry.end_sequence - entry.update_count, entry.end_sequence},
           {&bytes_[entry.position % bytes_.get_size()], entry.size}};

@@ -10,9 +10,9 @@
 
 namespace furlong {
 
-// The latest datagrams of a sender's session, in a ring that overwrites the oldest.
+// The latest datagrams of a sender's session and of the one before it, in a ring that overwrites the oldest.
 //
-// Invariant: the entries have one session start, ascending and disjoint sequences, and disjoint bytes.
+// Invariant: a session's entries have ascending and disjoint sequences, and all have disjoint bytes.
 class DatagramHistory {
  public:
   // A publisher that is further behind recovers sooner from the refresh cycle.
@@ -23,19 +23,29 @@ class DatagramHistory {
     std::span<const std::byte> bytes;  // Valid until the next add_datagram.
   };
 
+  struct Session {
+    std::int64_t start_ns = 0;
+    // Datagrams below it may have been overwritten. A sequence that is missing above it was never sent.
+    std::uint64_t begin_sequence = 1;
+    std::uint64_t end_sequence = 1;
+    std::uint64_t begin_index = 0;  // Of its entries.
+    std::uint64_t end_index = 0;
+  };
+
   // capacity_bytes is at least the size of any datagram.
   explicit DatagramHistory(std::size_t capacity_bytes);
 
-  // Another session, or a lower sequence, replaces all earlier datagrams. A heartbeat's bytes are not kept.
+  // A lower sequence replaces the session's earlier datagrams. A heartbeat's bytes are not kept.
   void add_datagram(std::span<const std::byte> bytes, std::int64_t now_ns) noexcept;
   void expire_datagrams(std::int64_t now_ns) noexcept;
 
-  // The first datagram that ends after `sequence`. Without one, it has no bytes and starts at get_end_sequence().
-  [[nodiscard]] Datagram find_datagram(std::uint64_t sequence) const noexcept;
-  [[nodiscard]] std::int64_t get_session_start_ns() const noexcept { return session_start_ns_; }
-  // Datagrams below it may have been overwritten. A sequence that is missing above it was never sent.
-  [[nodiscard]] std::uint64_t get_begin_sequence() const noexcept { return begin_sequence_; }
-  [[nodiscard]] std::uint64_t get_end_sequence() const noexcept { return end_sequence_; }
+  // Null unless it is one of the two.
+  [[nodiscard]] const Session* find_session(std::int64_t start_ns) const noexcept {
+    if (start_ns == current_.start_ns) return &current_;
+    return start_ns == previous_.start_ns ? &previous_ : nullptr;
+  }
+  // The first datagram that ends after `sequence`. Without one, it has no bytes and starts at the session's end.
+  [[nodiscard]] Datagram find_datagram(const Session& session, std::uint64_t sequence) const noexcept;
 
  private:
   struct Entry {
@@ -47,16 +57,14 @@ class DatagramHistory {
   };
 
   [[nodiscard]] Entry& get_entry(std::uint64_t index) const noexcept { return entries_[index % entries_.get_size()]; }
-  void remove_oldest_entry() noexcept { begin_sequence_ = get_entry(begin_index_++).end_sequence; }
+  // Removes the oldest entries for as long as is_obsolete(index) holds.
+  void remove_entries(const auto& is_obsolete) noexcept;
 
   UninitializedArray<std::byte> bytes_;
   UninitializedArray<Entry> entries_;
-  std::uint64_t begin_index_ = 0;
-  std::uint64_t end_index_ = 0;
   std::uint64_t end_position_ = 0;
-  std::int64_t session_start_ns_ = 0;
-  std::uint64_t begin_sequence_ = 1;
-  std::uint64_t end_sequence_ = 1;
+  Session current_;
+  Session previous_;
 };
 
 }  // namespace furlong

@@ -71,7 +71,13 @@ bool LineArbiter::is_repeat(const FeedBatch& datagram) const noexcept {
 
 bool LineArbiter::is_possible_start(std::int64_t start_ns) const noexcept {
   const std::int64_t latest_start_ns = std::ranges::max_element(sessions_, {}, &Session::start_ns)->start_ns;
-  return is_possible_session_start(start_ns, get_wall_time_ns_(), latest_start_ns);
+  return is_possible_session_start(start_ns, get_wall_time_ns_(), std::max(latest_start_ns, admitted_start_ns_));
+}
+
+std::vector<LineArbiter::Session>::iterator LineArbiter::find_replaceable_session() noexcept {
+  return std::ranges::min_element(sessions_, {}, [this](const Session& session) {
+    return session.start_ns != 0 && session.start_ns == admitted_start_ns_ ? INT64_MAX : session.last_use_ns;
+  });
 }
 
 LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::int64_t now_ns, bool is_repair) noexcept {
@@ -82,9 +88,9 @@ LineArbiter::Result LineArbiter::add_datagram(const FeedBatch& datagram, std::in
   const bool has_timed_updates =
       !datagram.updates.empty() && datagram.feed_time_ns >= min_time_ns && datagram.session_start_ns != 0;
   if (session == sessions_.end() && !is_repair &&
-      (has_timed_updates || (datagram.updates.empty() && datagram.session_start_ns == repaired_start_ns_)) &&
+      (has_timed_updates || (datagram.updates.empty() && is_repaired(datagram.session_start_ns))) &&
       is_possible_start(datagram.session_start_ns)) [[unlikely]] {
-    const auto oldest = std::ranges::min_element(sessions_, {}, &Session::last_use_ns);
+    const auto oldest = find_replaceable_session();
     if (oldest->held.empty()) {
       session = oldest;
       start_session(*session, datagram);
@@ -108,8 +114,8 @@ void LineArbiter::start_session(Session& session, const FeedBatch& datagram) noe
   const std::int64_t elapsed_ns = std::max<std::int64_t>(datagram.feed_time_ns - datagram.session_start_ns, 0);
   session = {.held = std::move(session.held),
              .start_ns = datagram.session_start_ns,
-             .arrival_time_ns = datagram.arrival_time_ns - elapsed_ns};
-  set_repaired_session(repaired_start_ns_);
+             .arrival_time_ns = datagram.arrival_time_ns - elapsed_ns,
+             .is_repaired = is_repaired(datagram.session_start_ns)};
 }
 
 void LineArbiter::pass_datagram(Session* session, const FeedBatch& datagram) noexcept {
@@ -192,14 +198,41 @@ const FeedBatch* LineArbiter::take_message(std::int64_t scanned_ns) noexcept {
   return std::exchange(has_message_, false) ? &message_ : nullptr;
 }
 
-void LineArbiter::set_repaired_session(std::int64_t start_ns) noexcept {
-  const auto session = std::ranges::find(sessions_, start_ns, &Session::start_ns);
-  repaired_start_ns_ = start_ns;
-  repaired_session_ = start_ns != 0 && session != sessions_.end() ? &*session : nullptr;
+void LineArbiter::confirm_message() noexcept {
+  const std::uint64_t end_sequence = get_end_sequence(message_);
+  admitted_start_ns_ = message_.session_start_ns;
+  min_repaired_start_ns_ = end_sequence > 1 ? admitted_start_ns_ : 0;  // Only an update supersedes a session.
+  auto session = std::ranges::find(sessions_, admitted_start_ns_, &Session::start_ns);
+  if (session == sessions_.end()) [[unlikely]] {
+    session = find_replaceable_session();
+    if (!session->held.empty()) return;
+    start_session(*session, message_);
+  }
+  if (end_sequence <= session->next_sequence) [[likely]]
+    return;
+  session->next_sequence = end_sequence;
+  session->feed_time_ns = message_.feed_time_ns;
+  session->arrival_time_ns = message_.arrival_time_ns;
 }
 
-std::size_t LineArbiter::find_holes(std::span<Range> holes, std::uint64_t max_update_count) const noexcept {
-  const Session& session = *repaired_session_;
+void LineArbiter::set_repaired_session(std::size_t index, std::int64_t start_ns) noexcept {
+  repaired_starts_ns_[index] = start_ns;
+  for (Session& session : sessions_) session.is_repaired = is_repaired(session.start_ns);
+}
+
+std::uint64_t LineArbiter::get_missing_sequence(std::int64_t start_ns) const noexcept {
+  const auto session = std::ranges::find(sessions_, start_ns, &Session::start_ns);
+  return session != sessions_.end() && awaits_repair(*session) ? session->next_sequence : 0;
+}
+
+void LineArbiter::abandon_hole(std::int64_t start_ns) noexcept {
+  Session& session = *std::ranges::find(sessions_, start_ns, &Session::start_ns);
+  session.abandoned_sequence = session.next_sequence;
+}
+
+std::size_t LineArbiter::find_holes(std::int64_t start_ns, std::span<Range> holes,
+                                    std::uint64_t max_update_count) const noexcept {
+  const Session& session = *std::ranges::find(sessions_, start_ns, &Session::start_ns);
   std::uint64_t begin = session.next_sequence;
   std::size_t hole_count = 0;
   auto entry = session.held.begin();
@@ -218,6 +251,7 @@ std::size_t LineArbiter::find_holes(std::span<Range> holes, std::uint64_t max_up
 }
 
 void LineArbiter::forget_positions() noexcept {
+  min_repaired_start_ns_ = 0;
   for (Session& session : sessions_) {
     while (!session.held.empty()) free_first_held(session);
     session.next_sequence = 1;

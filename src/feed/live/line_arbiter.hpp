@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -18,16 +19,17 @@ namespace furlong {
 // Merges the datagrams of any number of lines into sequence order, without repeats. Updates after a missing one are
 // held until it arrives or the hold times out; the next message then shows the jump. It does no I/O.
 //
-// It orders each session separately, and never chooses between them: FeedAdmission does. A heartbeat, or a datagram
-// with an impossible session start or feed time, passes at once and changes nothing. A datagram that contradicts the
-// released updates passes too, and the order continues from it.
+// It orders each session separately, and never chooses between them: FeedAdmission does, and confirm_message follows
+// it. A heartbeat, or a datagram with an impossible session start or feed time, passes at once and changes nothing. A
+// datagram that contradicts the released updates passes too, and the order continues from it.
 //
-// A hole of the repaired session does not time out until it is abandoned. That needs the message before the hole, or
+// A hole of a repaired session does not time out until it is abandoned. That needs the message before the hole, or
 // the session's start, to have arrived while this object listened. Heartbeats show such a hole too, and do not pass it.
 class LineArbiter {
  public:
   static constexpr std::size_t kDefaultCapacity = 1U << 17U;  // 400 ms of a feed of 10M updates/s.
   static constexpr std::size_t kMaxHeldSize = 35;             // In updates. A larger datagram is held as several.
+  static constexpr std::size_t kMaxSessionCount = 4;
 
   enum class Result : std::uint8_t {
     kConsumed,
@@ -52,24 +54,30 @@ class LineArbiter {
   // caller does not skip what is waiting in a socket.
   [[nodiscard]] const FeedBatch* take_message(std::int64_t scanned_ns) noexcept;
 
-  // 0: none.
-  void set_repaired_session(std::int64_t start_ns) noexcept;
-  // The start of the first hole if that waits for a repair, and otherwise 0. Like the next two functions, it is for
-  // the time after take_message has returned null.
-  [[nodiscard]] std::uint64_t get_missing_sequence() const noexcept {
-    return repaired_session_ != nullptr && awaits_repair(*repaired_session_) ? repaired_session_->next_sequence : 0;
+  // The admission has accepted the last message. Its session is then ordered whatever the wall clock shows, and
+  // continues after that message, also if it was a heartbeat.
+  void confirm_message() noexcept;
+  // The session of that message, or 0.
+  [[nodiscard]] std::int64_t get_admitted_start_ns() const noexcept { return admitted_start_ns_; }
+
+  // index is below kMaxSessionCount. With a start_ns of 0, it has no session.
+  void set_repaired_session(std::size_t index, std::int64_t start_ns) noexcept;
+  // Like the next three functions, it is for the time after take_message has returned null.
+  [[nodiscard]] bool has_missing_sequence() const noexcept {
+    return std::ranges::any_of(sessions_, [this](const Session& session) { return awaits_repair(session); });
   }
+  // The start of that session's first hole if it waits for a repair, and otherwise 0.
+  [[nodiscard]] std::uint64_t get_missing_sequence(std::int64_t start_ns) const noexcept;
   // Writes the first holes, with up to max_update_count sequences in all, and returns their number. These two need a
   // missing sequence.
-  [[nodiscard]] std::size_t find_holes(std::span<Range> holes, std::uint64_t max_update_count) const noexcept;
-  void abandon_hole() noexcept { repaired_session_->abandoned_sequence = repaired_session_->next_sequence; }
+  [[nodiscard]] std::size_t find_holes(std::int64_t start_ns, std::span<Range> holes,
+                                       std::uint64_t max_update_count) const noexcept;
+  void abandon_hole(std::int64_t start_ns) noexcept;
 
   // For a reset of the feed: nothing counts as released any more, and the held datagrams are dropped.
   void forget_positions() noexcept;
 
  private:
-  static constexpr std::size_t kMaxSessionCount = 4;
-
   struct HeldDatagram {
     FeedBatch batch;  // Its arrival time, and hold_start_ns, are the earliest of this entry and all later ones.
     std::int64_t hold_start_ns = 0;
@@ -87,6 +95,7 @@ class LineArbiter {
     std::int64_t arrival_time_ns = INT64_MIN;  // Of the last message in order; before that, of the session start.
     std::uint64_t announced_sequence = 0;      // The first sequence of the lines' latest datagram.
     std::uint64_t abandoned_sequence = 0;
+    bool is_repaired = false;
     bool is_flushing = false;  // `held` is released without its timeout.
 
     [[nodiscard]] bool is_contradicted_by(const FeedBatch& datagram) const noexcept;
@@ -96,10 +105,14 @@ class LineArbiter {
 
   [[nodiscard]] bool is_possible_start(std::int64_t start_ns) const noexcept;
   [[nodiscard]] bool awaits_repair(const Session& session) const noexcept {
-    return (!session.held.empty() || session.announced_sequence > session.next_sequence) &&
-           &session == repaired_session_ && session.arrival_time_ns >= listen_start_ns_ &&
+    return (!session.held.empty() || session.announced_sequence > session.next_sequence) && session.is_repaired &&
+           session.start_ns >= min_repaired_start_ns_ && session.arrival_time_ns >= listen_start_ns_ &&
            session.abandoned_sequence != session.next_sequence;
   }
+  [[nodiscard]] bool is_repaired(std::int64_t start_ns) const noexcept {
+    return start_ns != 0 && std::ranges::find(repaired_starts_ns_, start_ns) != repaired_starts_ns_.end();
+  }
+  [[nodiscard]] std::vector<Session>::iterator find_replaceable_session() noexcept;
   void start_session(Session& session, const FeedBatch& datagram) noexcept;
   void pass_datagram(Session* session, const FeedBatch& datagram) noexcept;
   [[nodiscard]] Result order_datagram(Session& session, const FeedBatch& datagram, std::int64_t now_ns,
@@ -116,9 +129,10 @@ class LineArbiter {
   UninitializedArray<std::byte> node_bytes_;
   std::pmr::monotonic_buffer_resource node_resource_;
   std::size_t unused_node_count_;  // Those that node_bytes_ still has space for.
-  std::vector<Session> sessions_;  // A new one replaces the least recently used.
-  std::int64_t repaired_start_ns_ = 0;
-  Session* repaired_session_ = nullptr;
+  std::vector<Session> sessions_;  // A new one replaces the least recently used, but not the admitted one.
+  std::array<std::int64_t, kMaxSessionCount> repaired_starts_ns_{};
+  std::int64_t admitted_start_ns_ = 0;
+  std::int64_t min_repaired_start_ns_ = 0;  // The admission ignores every earlier session.
   std::vector<HeldDatagrams::node_type> free_nodes_;
   FeedBatch message_;
   bool has_message_ = false;

@@ -1,11 +1,14 @@
 #include "feed/live/line_sender.hpp"
 
 #include <fmt/format.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <stdexcept>
 
 #include "os/logger.hpp"
+#include "os/mapping.hpp"
+#include "transport/udp/address.hpp"
 
 namespace furlong {
 namespace {
@@ -26,6 +29,20 @@ bool has_other_interface(const LineSenderOptions& options, std::uint32_t address
   });
 }
 
+// False if this machine has no route to `destination`. It sends nothing.
+bool is_routed_by_other_interface(const Endpoint& destination, std::uint32_t interface_address) {
+  const FileDescriptor descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in address = to_socket_address(destination);
+  socklen_t address_size = sizeof(address);
+  if (connect(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), address_size) != 0 ||
+      getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&address), &address_size) != 0) {
+    return false;
+  }
+  const std::optional<NetworkInterface> routed = find_interface(to_endpoint(address).address);
+  const std::optional<NetworkInterface> expected = find_interface(interface_address);
+  return routed && expected && routed->index != expected->index;
+}
+
 }  // namespace
 
 LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster) {
@@ -39,10 +56,19 @@ LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfi
        {std::pair(feed.line_a, feed.line_a_interface), std::pair(feed.line_b, feed.line_b_interface)}) {
     if (line.port == 0) continue;
     const std::uint32_t address = interface_name.empty() ? 0 : find_interface_address(interface_name).value_or(0);
-    if (std::ranges::count(feed.sender_addresses, address) != 0) options.line_addresses.emplace_back(line, address);
+    const bool has_interface = std::ranges::count(feed.sender_addresses, address) != 0;
+    if (has_interface) options.line_addresses.emplace_back(line, address);
     if (line.address != 0) options.destinations.push_back(line);
     for (const HostConfig& host : cluster.hosts) {
-      if (line.address == 0 && host.is_publisher) options.destinations.push_back({host.address, line.port});
+      if (line.address != 0 || !host.is_publisher) continue;
+      options.destinations.push_back({host.address, line.port});
+      if (has_interface && is_routed_by_other_interface(options.destinations.back(), address)) {
+        throw std::runtime_error(fmt::format(
+            "feed.line_{}=\"{}\" arrives on interface={}, but the file has only the address {} of host={}, which is on "
+            "another network; give the line a multicast group, or the publisher's address on that interface",
+            line == feed.line_a ? 'a' : 'b', format_endpoint(line), interface_name, format_address(host.address),
+            host.name));
+      }
     }
   }
   return options;
@@ -53,23 +79,30 @@ LineSender::LineSender(const LineSenderOptions& options)
       encoder_({options.stream, keys_}, get_max_datagram_size(options.mtu), options.retained_bytes != 0,
                options.needs_clock_probes),
       clock_codec_({options.stream, keys_}),
-      destinations_(options.destinations) {
-  if (destinations_.empty()) throw std::invalid_argument("the feed has no destination");
-  for (const Endpoint& destination : destinations_) {
-    const auto line =
-        std::ranges::find(options.line_addresses, destination, &std::pair<Endpoint, std::uint32_t>::first);
-    const std::uint32_t address = line != options.line_addresses.end() ? line->second : options.source_address;
-    sockets_.push_back(
-        std::make_unique<UdpSocket>(SocketOptions{.host_address = address,
-                                                  .local_endpoint = {address, 0},
-                                                  .mtu = options.mtu,
-                                                  .multicast_ttl = options.multicast_ttl,
-                                                  .send_buffer_bytes = options.send_buffer_bytes,
-                                                  .is_redundant = has_other_interface(options, address)}));
-    sockets_.back()->share_statistics(*sockets_.front());
-  }
+      options_(options) {
+  if (options.destinations.empty()) throw std::invalid_argument("the feed has no destination");
+  open_sockets();
   if (options.retained_bytes != 0)
     repair_server_.emplace(EnvelopeOptions{options.stream, keys_}, options.retained_bytes);
+}
+
+void LineSender::open_sockets() {
+  std::vector<std::unique_ptr<UdpSocket>> sockets;
+  for (const Endpoint& destination : options_.destinations) {
+    const auto line =
+        std::ranges::find(options_.line_addresses, destination, &std::pair<Endpoint, std::uint32_t>::first);
+    const std::uint32_t address = line != options_.line_addresses.end() ? line->second : options_.source_address;
+    sockets.push_back(
+        std::make_unique<UdpSocket>(SocketOptions{.host_address = address,
+                                                  .local_endpoint = {address, 0},
+                                                  .mtu = options_.mtu,
+                                                  .multicast_ttl = options_.multicast_ttl,
+                                                  .send_buffer_bytes = options_.send_buffer_bytes,
+                                                  .is_redundant = has_other_interface(options_, address)}));
+    sockets.back()->share_statistics(*(sockets_.empty() ? sockets : sockets_).front());
+  }
+  if (repair_server_) repair_server_->discard_requests();
+  sockets_ = std::move(sockets);
 }
 
 void LineSender::send(const FeedBatch& message) noexcept {
@@ -79,7 +112,8 @@ void LineSender::send(const FeedBatch& message) noexcept {
   FeedBatch rest = message;
   do {
     const DatagramBatch batch = encoder_.encode_batch(rest);
-    for (std::size_t index = 0; index < sockets_.size(); ++index) sockets_[index]->send(destinations_[index], batch);
+    for (std::size_t index = 0; index < sockets_.size(); ++index)
+      sockets_[index]->send(options_.destinations[index], batch);
     if (repair_server_) repair_server_->retain_batch(batch, now_ns);
   } while (!rest.updates.empty());
   if (get_statistics().send_errors.get() != error_count_) [[unlikely]]

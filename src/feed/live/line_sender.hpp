@@ -33,7 +33,8 @@ struct LineSenderOptions {
   bool needs_clock_probes = false;  // Its feed times are not of the wall clock.
 };
 
-// Both lines of `feed`, each from the sender address of its interface, or else from the first one.
+// Both lines of `feed`, each from the sender address of its interface, or else from the first one. Throws
+// std::runtime_error for a unicast line whose destination it cannot know.
 [[nodiscard]] LineSenderOptions make_sender_options(const FeedConfig& feed, const ClusterConfig& cluster);
 
 // Sends batches as live feed datagrams, with the session start, sequence and feed time that they have. Each destination
@@ -42,6 +43,10 @@ class LineSender {
  public:
   // Throws std::invalid_argument or std::runtime_error.
   explicit LineSender(const LineSenderOptions& options);
+
+  // Replaces the sockets, so that a child of fork gets its own requests. If it throws as the constructor does, they
+  // stay.
+  void open_sockets();
 
   // A message of any size; without updates, a heartbeat. Its arrival time is not sent.
   // It first reloads the keys if they are a second old.
@@ -71,8 +76,8 @@ class LineSender {
   bool has_reload_failed_ = false;
   FeedEncoder encoder_;
   ClockCodec clock_codec_;
-  std::vector<Endpoint> destinations_;
-  std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of destinations_.
+  LineSenderOptions options_;
+  std::vector<std::unique_ptr<UdpSocket>> sockets_;  // In the order of the destinations.
   std::optional<FeedRepairServer> repair_server_;
   std::int64_t next_receive_ns_ = 0;
   std::int64_t repair_time_ns_ = 0;

@@ -91,18 +91,18 @@ DatagramHistory::Datagram FeedRepairServer::find_next_datagram(Answer& answer) c
     answer.status.first_sequence = range.begin;
     answer.status.unavailable_count = range.get_size();
   };
+  const DatagramHistory::Session* const session = history_.find_session(answer.status.session_start_ns);
   for (; answer.range_index != answer.ranges.count; ++answer.range_index) {
     const Range range = answer.ranges.values[answer.range_index].intersect({answer.sequence, UINT64_MAX});
     if (range.is_empty()) continue;
-    if (answer.status.session_start_ns != history_.get_session_start_ns() ||
-        range.begin >= history_.get_end_sequence()) {
+    if (session == nullptr || range.begin >= session->end_sequence) {
       refuse_range({range.begin, range.begin + 1});  // It may send the later ones yet.
       return {};
     }
-    const DatagramHistory::Datagram datagram = history_.find_datagram(range.begin);
+    const DatagramHistory::Datagram datagram = history_.find_datagram(*session, range.begin);
     if (datagram.sequences.begin > range.begin) refuse_range({range.begin, datagram.sequences.begin});
     // After a feed gap, the rest of a range that is partly overwritten would only delay the live updates.
-    if (range.begin >= history_.get_begin_sequence() && datagram.sequences.begin < range.end && !datagram.bytes.empty())
+    if (range.begin >= session->begin_sequence && datagram.sequences.begin < range.end && !datagram.bytes.empty())
       return datagram;
   }
   return {};

@@ -35,6 +35,8 @@ class FeedRepairServer {
   // Makes a few sends at most, so that live data does not wait long.
   void send_repairs(std::int64_t now_ns) noexcept;
 
+  void discard_requests() noexcept { answers_.clear(); }
+
   [[nodiscard]] bool has_requests() const noexcept { return !answers_.empty(); }
 
  private:

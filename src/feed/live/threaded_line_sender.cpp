@@ -130,7 +130,14 @@ ThreadedLineSender::~ThreadedLineSender() {
   if (needs_thread_) return;  // This process has sent nothing, and another one may have the session.
   send_queue();
   const std::int64_t start_ns = get_time_ns();
+  std::int64_t next_heartbeat_ns = start_ns;
   for (std::int64_t now_ns = start_ns; now_ns - start_ns < kMaxLingerNs; now_ns = get_time_ns()) {
+    if (now_ns >= next_heartbeat_ns) {
+      next_heartbeat_ns = now_ns + kMinLingerNs / 4;
+      for (const auto& partition : partitions_) {
+        if (partition->last_heartbeat.first_sequence > 1) partition->lines.send(partition->last_heartbeat);
+      }
+    }
     std::int64_t activity_ns = update_time_ns_;
     for (const auto& partition : partitions_) {
       answer_requests(*partition);
@@ -174,6 +181,11 @@ void ThreadedLineSender::send(std::size_t partition_index, const FeedBatch& mess
 void ThreadedLineSender::send_or_queue(Partition& partition, const FeedBatch& message,
                                        std::optional<std::int64_t> clock_offset_ns, std::int64_t now_ns) noexcept {
   if (std::exchange(needs_thread_, false)) [[unlikely]] {
+    try {
+      for (const auto& each_partition : partitions_) each_partition->lines.open_sockets();
+    } catch (const std::exception& error) {
+      get_logger()->warn("this child process shares its parent's sockets, so repairs can fail: {}", error.what());
+    }
     try {
       start_thread();
     } catch (const std::system_error& error) {
@@ -239,6 +251,8 @@ void ThreadedLineSender::send_message(Partition& partition, const FeedBatch& mes
                                       const FeedClockState& clock) noexcept {
   partition.lines.send(message);
   partition.clock = clock;
+  partition.last_heartbeat = {message.session_start_ns, message.first_sequence + message.updates.size(),
+                              message.feed_time_ns};
   if (!message.updates.empty()) update_time_ns_ = std::max(update_time_ns_, clock.call_time_ns);
   const SocketStatistics& statistics = partition.lines.get_statistics();
   if (statistics.send_errors.get() != 0 && !std::exchange(is_error_logged_, true)) [[unlikely]] {

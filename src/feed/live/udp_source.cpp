@@ -131,6 +131,8 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       line.has_corruption = line.has_corruption || reason != FeedDropReason::kNone;
       if (reason == FeedDropReason::kNone && has_repair_offer(bytes))
         repair_client_.record_offer(line_index_, source, datagram.session_start_ns, now_ns);
+      if (reason == FeedDropReason::kNone && prober_)
+        prober_->record_datagram(source, datagram.session_start_ns, now_ns);
     }
     if (is_new && reason == FeedDropReason::kNone) reason = decoder_.decode_updates(bytes);
     if (reason == FeedDropReason::kNone) [[likely]] {
@@ -138,7 +140,6 @@ void UdpSource::offer_datagrams(Line& line, std::int64_t now_ns) noexcept {
       line.is_blocked = is_new && arbiter_.add_datagram(datagram, now_ns) == LineArbiter::Result::kRetry;
       if (line.is_blocked) return;
       line.has_new_data = line.has_new_data || is_new;
-      if (is_new && prober_) prober_->record_datagram(line_index_, source, datagram.session_start_ns);
       increment_counter(line.datagram_counter);
       if (line.path != nullptr) line.path->record_delivery(1, true);
     } else {

@@ -41,6 +41,7 @@ class UdpSource final : public FeedSource {
   [[nodiscard]] std::optional<SourceClockSample> take_clock_sample() noexcept override {
     return prober_ ? prober_->take_sample() : std::nullopt;
   }
+  void confirm_message() noexcept override { arbiter_.confirm_message(); }
   void forget_positions() noexcept override { arbiter_.forget_positions(); }
   [[nodiscard]] std::shared_ptr<LineRacer> start_line_racer(const ClusterConfig& cluster,
                                                             RacingWriter& writer) override;

@@ -64,7 +64,7 @@ class SourceClock {
                                                       std::int64_t feed_time_ns) noexcept;
 
  private:
-  static constexpr std::size_t kMaxSessionCount = 4;
+  static constexpr std::size_t kMaxSessionCount = 8;
 
   // The source's clock may have shown any time up to end_time_ns while the offset was that low.
   struct EarlierOffset {
