@@ -59,7 +59,9 @@ ServiceDefinition define_daemon(const std::string& command, const HostArguments&
 std::vector<ServiceDefinition> define_stream_daemons(const std::string& command, HostArguments arguments,
                                                      std::optional<ClusterFile>& running) {
   ClusterFile reloaded = load_cluster_file(arguments.config_path);
-  if (running) require_reloadable(*running, reloaded, select_host(running->shared.cluster, arguments.host_name));
+  if (running)
+    require_reloadable(*running, reloaded, select_host(running->shared.cluster, arguments.host_name),
+                       {Role::kPublisher});
   const HostConfig host = select_host(reloaded.shared.cluster, arguments.host_name);
   const ClusterFile& file = running.emplace(std::move(reloaded));
   std::vector<ServiceDefinition> services;

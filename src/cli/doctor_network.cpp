@@ -2,6 +2,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <chrono>
@@ -18,6 +19,7 @@
 #include "node/host_sockets.hpp"
 #include "node/path_monitor.hpp"
 #include "node/version.hpp"
+#include "os/accounts.hpp"
 #include "segment/segment_file.hpp"
 #include "transport/udp/socket_setup.hpp"
 #include "transport/udp/udp_socket.hpp"
@@ -69,6 +71,14 @@ std::optional<ProcessStatistics> find_rising_counter(const ClusterConfig& cluste
     if (earlier != processes.end() && get_count(*earlier) != get_count(process)) return std::move(process);
   }
   return std::nullopt;
+}
+
+// This process may run as root, so its own group is the last guess.
+gid_t find_reader_group_id(const ClusterConfig& cluster, const HostConfig& host) {
+  struct stat status {};
+  if (!cluster.segment_group.empty()) return find_group_by_name(cluster.segment_group).value_or(getegid());
+  if (stat(get_stream_path(host.directory, cluster.stream, ".segment").c_str(), &status) == 0) return status.st_gid;
+  return find_group_by_name("furlong").value_or(getegid());
 }
 
 }  // namespace
@@ -201,9 +211,7 @@ Finding check_authentication(const Config& config, const HostConfig& host) {
   const ClusterConfig& cluster = config.cluster;
   const bool has_live_feed = host.is_publisher && config.feed.source == FeedSourceKind::kUdp;
   try {
-    // This process's group is not that of the daemons.
-    if (struct stat status{}; stat(get_stream_path(host.directory, cluster.stream, ".segment").c_str(), &status) == 0)
-      require_private_keys(cluster, status.st_gid);
+    require_private_keys(cluster, find_reader_group_id(cluster, host));
     check_keys(cluster, has_live_feed);
   } catch (const KeyAccessError& error) {
     return {kSkipped, error.what(), "run this as the daemons' user"};

@@ -12,6 +12,7 @@
 #include "config/config.hpp"
 #include "config/config_authentication.hpp"
 #include "config/host_list.hpp"
+#include "config/key_access.hpp"
 #include "core/stream_name.hpp"
 #include "node/logging.hpp"
 #include "node/partition_demand.hpp"
@@ -178,6 +179,7 @@ void run_up(const UpOptions& options) {
     if (!std::filesystem::exists(host.directory)) created_directories.push_back(host.directory);
   }
   check_keys(file.streams.front().cluster, false);
+  require_private_keys(file.streams.front().cluster);
   const SegmentSet segments = supervise_cluster(file, options);
   if (segments.empty()) return;
   // Segments are memory, and files or directories of this user would keep another user from running the cluster.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "config/key_access.hpp"
 #include "config/key_file.hpp"
 
 namespace furlong {
@@ -63,7 +62,6 @@ void set_key_stores(const AuthenticationConfig& network, const AuthenticationCon
 void check_keys(const ClusterConfig& cluster, bool has_live_feed) {
   if (cluster.keys) static_cast<void>(cluster.keys->make_keys());
   if (cluster.feed_keys && has_live_feed) static_cast<void>(cluster.feed_keys->make_keys());
-  require_private_keys(cluster);
 }
 
 }  // namespace furlong

@@ -19,8 +19,7 @@ struct AuthenticationConfig {
 // throws ConfigError at its first use, so no sender or receiver can start without it.
 void set_key_stores(const AuthenticationConfig& network, const AuthenticationConfig& feed, Config& config);
 
-// Throws ConfigError unless the keys of the cluster and, if has_live_feed, those of its live feed can be read,
-// and the stream's readers cannot read them.
+// Throws ConfigError unless the keys of the cluster and, if has_live_feed, those of its live feed can be read.
 void check_keys(const ClusterConfig& cluster, bool has_live_feed);
 
 }  // namespace furlong

@@ -83,18 +83,27 @@ void require_reloadable_stream(const Config& running, const Config& reloaded, co
     throw ConfigError(fmt::format(R"(the file does not have host "{}" any more; stop its daemons)", host->name));
 }
 
-void require_usable_keys(const ClusterFile& file, const HostConfig& file_host) {
+void require_usable_keys(std::span<const Config* const> streams, const HostConfig& file_host, Role role) {
   std::set<std::string> paths;
-  for (const Config& config : file.streams) {
-    const HostConfig* const host = find_host_by_address(config.cluster, file_host.address);
-    if (host == nullptr) continue;
-    paths.insert(config.cluster.key_path);
-    if (host->is_publisher && config.has_feed_table && config.feed.source == FeedSourceKind::kUdp)
-      paths.insert(config.cluster.feed_key_path);
-    require_private_keys(config.cluster);
+  for (const Config* config : streams) {
+    const HostConfig* const host = find_host_by_address(config->cluster, file_host.address);
+    paths.insert(config->cluster.key_path);
+    if (host != nullptr && host->is_publisher && role != Role::kRecovery && config->has_feed_table &&
+        config->feed.source == FeedSourceKind::kUdp) {
+      paths.insert(config->cluster.feed_key_path);
+    }
+    require_private_keys(config->cluster);
   }
   paths.erase("");
   for (const std::string& path : paths) static_cast<void>(read_key_file(path));
+}
+
+std::vector<const Config*> list_streams(const ClusterFile& file, const HostConfig& host, const ReloadScope& scope) {
+  if (!file.has_stream_tables()) return {&file.streams.front()};
+  std::vector<const Config*> streams = list_host_streams(file, host.name, scope.role);
+  std::erase_if(streams,
+                [&](const Config* config) { return !scope.stream.empty() && config->cluster.stream != scope.stream; });
+  return streams;
 }
 
 }  // namespace
@@ -122,12 +131,19 @@ void require_reloadable(const ClusterConfig& running, const ClusterConfig& reloa
   }
 }
 
-void require_reloadable(const ClusterFile& running, const ClusterFile& reloaded, const HostConfig& host) {
+void require_reloadable(const ClusterFile& running, const ClusterFile& reloaded, const HostConfig& host,
+                        const ReloadScope& scope) {
   if (reloaded.has_stream_tables() != running.has_stream_tables())
     throw ConfigError("the file changed between `stream` and [[streams]], which needs a restart");
   if (running.has_stream_tables()) static_cast<void>(find_host(reloaded.shared.cluster, host.name));
+  const std::vector<const Config*> new_streams = list_streams(reloaded, host, scope);
+  std::set<std::string_view> names;
+  for (const auto& streams : {list_streams(running, host, scope), new_streams}) {
+    for (const Config* config : streams) names.insert(get_whole_stream_name(config->cluster.stream));
+  }
   for (const Config& config : running.streams) {
     const std::string& name = config.cluster.stream;
+    if (!names.contains(get_whole_stream_name(name)) || (!scope.stream.empty() && name != scope.stream)) continue;
     for (const Config& new_config : reloaded.streams) {
       const std::string& new_name = new_config.cluster.stream;
       if (get_whole_stream_name(new_name) == get_whole_stream_name(name))
@@ -135,7 +151,7 @@ void require_reloadable(const ClusterFile& running, const ClusterFile& reloaded,
       if (new_name == name || !running.has_stream_tables()) require_reloadable_stream(config, new_config, host);
     }
   }
-  require_usable_keys(reloaded, host);
+  require_usable_keys(new_streams, host, scope.role);
 }
 
 }  // namespace furlong

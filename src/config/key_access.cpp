@@ -14,10 +14,10 @@
 namespace furlong {
 namespace {
 
-bool can_group_read(const std::string& path, gid_t group_id) {
+bool has_group_access(const std::string& path, gid_t group_id) {
   struct stat status {};
   // With an access control list, the mode's group bits are the mask of its group entries.
-  if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IRGRP) == 0) return false;
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & (S_IRGRP | S_IWGRP)) == 0) return false;
   const std::vector<std::byte> list = read_access_control_list(path);
   if (list.empty()) return status.st_gid == group_id;
   for (std::size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(posix_acl_xattr_entry) <= list.size();
@@ -25,7 +25,7 @@ bool can_group_read(const std::string& path, gid_t group_id) {
     const auto entry = read_unaligned<posix_acl_xattr_entry>(list, offset);
     const bool is_of_group = (le16toh(entry.e_tag) == ACL_GROUP_OBJ && status.st_gid == group_id) ||
                              (le16toh(entry.e_tag) == ACL_GROUP && le32toh(entry.e_id) == group_id);
-    if (is_of_group && (le16toh(entry.e_perm) & ACL_READ) != 0) return true;
+    if (is_of_group && (le16toh(entry.e_perm) & (ACL_READ | ACL_WRITE)) != 0) return true;
   }
   return false;
 }
@@ -34,11 +34,12 @@ bool can_group_read(const std::string& path, gid_t group_id) {
 
 void require_private_keys(const ClusterConfig& cluster, gid_t reader_group_id) {
   for (const std::string& path : {cluster.key_path, cluster.feed_key_path}) {
-    if (path.empty() || !can_group_read(path, reader_group_id)) continue;
-    throw ConfigError(fmt::format(
-        "{0}: the readers' group={1} can read the key file, and could forge prices with it; make the daemons' user its "
-        "owner, run `chmod 400 {0}`, and then rotate the key as docs/authentication.md describes",
-        path, get_group_name(reader_group_id)));
+    if (path.empty() || !has_group_access(path, reader_group_id)) continue;
+    throw ConfigError(
+        fmt::format("{0}: the readers' group={1} has access to the key file, and could forge prices with it; make the "
+                    "daemons' user its "
+                    "owner, run `chmod 400 {0}`, and then rotate the key as docs/authentication.md describes",
+                    path, get_group_name(reader_group_id)));
   }
 }
 

@@ -55,7 +55,7 @@ void HostListReloader::reload_if_requested() {
   if (!listener_.consume_request()) return;
   reload_config([this] {
     const ClusterFile file = load_cluster_file(config_.path);
-    require_reloadable(*config_.file, file, host_);
+    require_reloadable(*config_.file, file, host_, {.stream = config_.stream});
     return find_stream(file, config_.shares_ports() ? config_.stream : "").cluster;
   });
 }

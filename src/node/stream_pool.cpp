@@ -9,6 +9,7 @@
 #include "config/config_authentication.hpp"
 #include "config/config_sites.hpp"
 #include "config/host_list.hpp"
+#include "config/key_access.hpp"
 #include "core/stream_name.hpp"
 #include "node/relay_thread.hpp"
 #include "node/removal_marks.hpp"
@@ -59,6 +60,7 @@ StreamPool::StreamPool(const ClusterFile& file, const std::string& host_name, Ro
   keep_taken_streams(file);
   for (const Config* config : list_host_streams(file, host_name, role)) {
     check_keys(config->cluster, false);
+    require_private_keys(config->cluster);
     add_stream(*config);
   }
   start_and_stop_streams();
@@ -183,7 +185,7 @@ void StreamPool::reload_streams() {
   ClusterFile file;
   try {
     file = load_cluster_file(shared_config_.path);
-    require_reloadable(*running_file_->get_file(), file, host_);
+    require_reloadable(*running_file_->get_file(), file, host_, {role_});
   } catch (const ConfigError& error) {
     if (std::ranges::none_of(streams_, [](const Stream& stream) { return stream.node != nullptr; }))
       get_logger()->error("the reload was refused: {}", error.what());

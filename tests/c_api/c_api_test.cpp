@@ -342,11 +342,11 @@ TEST_F(StreamTest, RefusesACallbackOfALaterRelease) {
   EXPECT_EQ(furlong_subscriber_poll(subscriber_, &handler.known), FURLONG_POLL_FAILED);
 }
 
-TEST_F(StreamTest, GivesABindingOfRelease03TheUpgradeStep) {
+TEST_F(StreamTest, GivesABindingOfRelease04TheUpgradeStep) {
   const std::array<const char*, 12> options{"c"};
   FurlongError error;
   EXPECT_EQ(furlong_subscriber_open(reinterpret_cast<const FurlongSubscriberOptions*>(&options), &error), nullptr);
-  EXPECT_THAT(error.message, HasSubstr("add struct_size and handler_size before `stream`"));
+  EXPECT_THAT(error.message, HasSubstr("put struct_size and handler_size before `stream`"));
 }
 
 TEST_F(StreamTest, RefusesAHandlerOfTheOtherModeAndLosesNothing) {

@@ -1,5 +1,6 @@
 """Whoever can read a key can forge prices, so the users who run readers must not."""
 
+import grp
 import os
 import re
 import signal
@@ -43,8 +44,9 @@ def test_documented_commands_give_the_key_to_the_daemons_user_alone(cluster, sou
     assert can_read_key(user_id) and not can_read_key(trader_id)
 
 
-@pytest.mark.parametrize("grant", ["mode", "access control list", "mode of the feed's key"])
+@pytest.mark.parametrize("grant", ["mode", "write mode", "access control list", "mode of the feed's key"])
 def test_daemons_and_doctor_refuse_a_key_that_readers_can_read(cluster, grant):
+    cluster.edit_config('stream = "demo"', f'stream = "demo"\nsegment_group = "{grp.getgrgid(os.getegid()).gr_name}"')
     path = cluster.key_path
     if grant == "mode of the feed's key":
         path = cluster.directory / "feed.key"
@@ -53,7 +55,7 @@ def test_daemons_and_doctor_refuse_a_key_that_readers_can_read(cluster, grant):
     if grant == "access control list":
         set_access_control_list(path, GROUP, os.getegid())
     else:
-        path.chmod(0o640)
+        path.chmod(0o620 if grant == "write mode" else 0o640)
     for command, *options in (["up"], ["publisher", "--host", "alpha"], ["receiver", "--host", "gamma"]):
         result = cluster.run_command(command, cluster.config_path, *options, expected_status=CONFIG_ERROR_STATUS)
         assert f"chmod 400 {path}" in result.stderr and "rotate the key" in result.stderr

@@ -1,4 +1,4 @@
-"""All processes of a host apply a reload or none does, and one stream's failure leaves the others running."""
+"""All processes that serve a stream apply a reload or none does, and one stream's failure leaves the others running."""
 
 import re
 import signal
@@ -41,7 +41,8 @@ def test_change_of_a_streams_publisher_is_refused_by_every_process(venues, is_st
     for daemon in daemons:
         daemon.send_signal(signal.SIGHUP)
 
-    for host, role in (("alpha", "publisher"), ("alpha", "recovery"), ("gamma", "receiver")):
+    venues.wait_for_counter("alpha", "publisher", "iex", "has_reload_failed", 1)
+    for host, role in (("alpha", "recovery"), ("gamma", "receiver")):
         for stream in ("nyse", "iex"):
             venues.wait_for_counter(host, role, stream, "has_reload_failed", 1)
     venues.wait_for_counter("gamma", "receiver", "arca", "has_reload_failed", 1)
@@ -111,3 +112,14 @@ def test_change_of_the_partitions_starts_and_stops_no_publisher(venues):
     supervisor.send_signal(signal.SIGHUP)
     venues.wait_for_counter("alpha", "publisher", "iex", "has_reload_failed", 1)
     assert "iex+0" not in supervisor.log_path.read_text()
+
+
+def test_daemons_reload_after_a_stream_that_they_do_not_serve_has_changed_its_partitions(venues):
+    daemons = [start_daemon(venues, "publisher", "beta", "--supervise"), start_daemon(venues, "recovery", "beta")]
+    for stream in ("nyse", "arca"):
+        wait_for_output(daemons[0], f"running: stream={stream}")
+    venues.edit_config("number = 3\n", "number = 3\npartitions = 2\n")
+    for daemon in daemons:
+        daemon.send_signal(signal.SIGHUP)
+        wait_until(lambda: daemon.log_path.read_text().count("] reloaded") == 2, "both streams reload")  # noqa: B023
+        assert "refused" not in daemon.log_path.read_text()
