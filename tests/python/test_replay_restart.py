@@ -80,6 +80,7 @@ class Replay:
         self.stop_daemon(self.publisher, signal_number)
         self.stop_daemon(self.server)
         self.get_segment_path("alpha").unlink(missing_ok=signal_number == 0)
+        self.get_segment_path("alpha").with_suffix(".stopped").unlink(missing_ok=True)  # As a reboot does.
         self.run_until(lambda: self.reader.get_status() == furlong.Status.BLIND)
 
     def start_publisher_host(self):
