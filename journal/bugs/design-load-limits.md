@@ -22,3 +22,6 @@ without reporting blind. It probably waited for the CPU inside a poll, which was
 fault of logic is not excluded.
 
 **Test.** Those with the mark `missed_limit` in tests/scenario/runner/test_design_load.py, which are expected to fail and need 32 idle cores.
+Those of `unicast-many-hosts`, the accelerators' mocks, idle streams and the smaller missed targets take their limits from earlier measurements, and have not been run in that form.
+One machine cannot show [the gaps and blind readers of 60](../time-tables.md), so `test_run_on_separate_machines_keeps_its_limit` checks the report of such a run.
+The drain rates and the comparison with Aeron are targets of benchmarks, and have no test.

@@ -19,7 +19,7 @@ the same call repeats the stream's loss too (`publisher/crash_forgets_loss_after
 **Open.** A smaller error, two misnumbered calls in a row, or a wrong first message is followed, and still needs the reset. Each is the same history as
 a true loss followed by a restart under the same session start. Holding every jump was tried: it passed 300 simulation seeds, but failed at least three tests of true
 losses. Each ordinary loss would wait for another call, and superseded prices would stay valid until then, for the sake of a faulty sender. No number of held calls suffices
-for a longer run of errors. `AmbiguousFeed.TrueFeedContinuesAfterASlightlyMisnumberedMessage` and `TrueFeedContinuesAfterTwoMisnumberedMessages` are expected to fail.
+for a longer run of errors. `AmbiguousFeed.TrueFeedContinuesAfterASlightlyMisnumberedMessage`, `TrueFeedContinuesAfterTwoMisnumberedMessages` and `MisnumberedFirstMessage.*` are expected to fail.
 
 **Test.** `AmbiguousFeed.TrueFeedContinuesAfterAMisnumberedMessage` was an expected failure. `MisnumberedMessageIsAFeedGapAndIsNotPublished` and
 `TrueJumpKeepsNothingFreshAndLosesNoMessage` are new. The script exits with 0 in 5 of 5 runs, and with `--control`.

@@ -22,7 +22,8 @@ If all of them have, none can be that publisher, and the waits count in 50 ms in
 **Second fix.** If only one publisher returns, it cannot tell a dead one from a stalled one, so it waits one `takeover_timeout`. The further waits only order the candidates, and are now multiples of 50 ms at any timeout.
 A standby that is stalled for longer than those can lose to a restarted publisher with a feed gap, and then replaces it.
 
-**Open.** The silence itself takes up to half a `takeover_timeout` to measure. The misses with the default
+**Open.** That one wait exceeds the second at a `takeover_timeout` of about 1 s; `LongTakeoverTimeout.OneRestartedPublisherMakesReadersLiveWithinASecond` is expected to fail, with 2 s.
+The silence itself takes up to half a `takeover_timeout` to measure. The misses with the default
 timeout were not traced. The profile `sleeping`, of seed 1601, needs eight idle cores and was not run.
 
 **Test.** `RestartedPublishers.ReadersAreLiveWithinASecondAtALongTakeoverTimeout` and `OneOfThemMakesReadersLiveWithinASecond` failed before. tests/audit/test_restart_of_both_publishers.py has a fault of the third run that missed the limit.

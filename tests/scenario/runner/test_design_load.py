@@ -6,6 +6,7 @@ They need more cores than a worker of scripts/test has. Run this file by itself,
 import json
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -30,9 +31,9 @@ def run_script(sandbox, source_directory, build_directory):
 
 @pytest.fixture
 def run_scenario(run_script, tmp_path):
-    def run_and_read_report(scenario, known_rules=()):
+    def run_and_read_report(scenario, *options, known_rules=()):
         report_path = tmp_path / f"{scenario}.json"
-        run_script("run-scenario", scenario, f"--report={report_path}")
+        run_script("run-scenario", scenario, f"--report={report_path}", *options)
         report = json.loads(report_path.read_text())
         if rules := {violation["rule"] for violation in report["violations"]} - set(known_rules):
             pytest.fail(f"scenario={scenario} violates rules={rules}")  # It is no AssertionError, so no mark covers it.
@@ -59,6 +60,15 @@ missed_limit = pytest.mark.xfail(reason="design-load-limits", raises=AssertionEr
         ("large-table-recovery", "recovery_max_ns", 1_000_000_000),
         ("nak-storm", "recovery_p50_ns", 10_000_000),
         ("slow-readers", "publisher_latency_ratio", 1.05),
+        ("unicast-many-hosts", "gap_count", 0),
+        ("unicast-design-load", "remote_worst_p999_ns", 50_000_000),
+        ("handover-50", "failover_max_ns", 100_000_000),
+        ("failover-host-crashes", "other_hosts_failover_max_ns", 100_000_000),
+        ("loss-1-percent", "remote_p999_ns", 200_000),
+        ("mirror-failover", "remote_arrival_p999_ns", 200_000),
+        ("lapped-reader", "recovery_p50_ns", 2_000_000),
+        ("same-host", "local_p999_ns", 50_000),
+        ("cross-host", "remote_p999_ns", 200_000),
     ],
 )
 def test_scenario_keeps_its_limit(run_scenario, scenario, key, limit):
@@ -93,6 +103,33 @@ def test_books_add_at_most_half_to_the_tail_latency(run_scenario):
 @missed_limit
 def test_readers_of_options_scale_stay_live_in_its_peaks(run_scenario):
     assert run_scenario("options-scale")["peak_live_fraction"] >= 0.99
+
+
+@missed_limit
+def test_idle_streams_add_at_most_half_to_the_tail_latency(run_scenario):
+    options = ("--set", "streams.idle_count=15", "--set", "streams.spinning_count=1")
+    assert run_scenario("many-streams", *options)["stream_p999_ratio"] <= 1.5
+
+
+@missed_limit
+@pytest.mark.parametrize("accelerator", ["onload", "vma"])
+def test_readers_stay_live_in_bursts_without_udp_offloads(run_scenario, build_directory, monkeypatch, accelerator):
+    monkeypatch.setenv("LD_PRELOAD", str((build_directory / "mocks" / f"lib{accelerator}_mock.so").resolve(True)))
+    assert run_scenario("one-remote-host", "--set", "workload.burst_rate=10e6")["min_live_fraction"] >= 0.99
+
+
+@missed_limit
+@pytest.mark.parametrize("key, limit", [("gap_count", 0), ("blind_reader_seconds", 0), ("recovery_max_ns", 10**9)])
+def test_run_on_separate_machines_keeps_its_limit(key, limit):
+    """The recovery time needs a run with faults, and the other keys a run without."""
+    path = os.environ.get("FURLONG_MACHINES_REPORT")
+    if not path:
+        pytest.skip("set FURLONG_MACHINES_REPORT to the report.json of `scripts/run-machine check`")
+    report_path = Path(path)
+    has_faults = bool(json.loads(report_path.with_name("run.json").read_text())["faults"])
+    if has_faults != (key == "recovery_max_ns"):
+        pytest.skip(f"key={key} does not apply to a run with has_faults={has_faults}")
+    assert json.loads(report_path.read_text())[key] <= limit
 
 
 def test_hosts_that_come_and_go_cause_no_takeover(run_scenario):
