@@ -57,12 +57,19 @@ bool HistoryReader::start_reading(const SegmentView& view, const StreamState& st
   return true;
 }
 
+// Whether the epoch of end_ has the same updates as that of position_, up to it.
+bool HistoryReader::is_position_continued() const noexcept {
+  const Continuation& continuation = end_.epoch_start.continuations[0];
+  if (position_.epoch == continuation.previous_epoch && position_.sequence < continuation.first_sequence) return true;
+  // A host that was ahead of the new publisher has compared its later updates, and kept them in its ring.
+  if (position_.epoch != end_.previous_epoch) return false;
+  const std::optional<std::uint64_t> ring_position = view_.find_ring_position(end_, position_.sequence);
+  return ring_position && *ring_position < end_.epoch_ring_position;
+}
+
 // Sets ring_position_, or returns why the ring does not continue position_.
 std::optional<GapCause> HistoryReader::find_start() noexcept {
-  const Continuation& continuation = end_.epoch_start.continuations[0];
-  const bool is_continued =
-      position_.epoch == continuation.previous_epoch && position_.sequence < continuation.first_sequence;
-  if ((position_.epoch != end_.epoch && !is_continued) || position_.sequence >= end_.next_sequence)
+  if ((position_.epoch != end_.epoch && !is_position_continued()) || position_.sequence >= end_.next_sequence)
     return GapCause::kEpochChange;
   if (position_.sequence + 1 == end_.next_sequence) return std::nullopt;
   const std::optional<std::uint64_t> ring_position = view_.find_ring_position(end_, position_.sequence + 1);
@@ -71,7 +78,7 @@ std::optional<GapCause> HistoryReader::find_start() noexcept {
     return is_lapped ? GapCause::kLapped : GapCause::kHostRecovery;
   }
   // The snapshot's bindings would give an id's earlier updates to its later symbol.
-  if (!view_.has_same_symbols_since(*ring_position)) return GapCause::kSymbolChange;
+  if (!view_.has_same_bindings_since(*ring_position)) return GapCause::kSymbolChange;
   ring_position_ = *ring_position;
   return std::nullopt;
 }

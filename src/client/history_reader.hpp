@@ -50,6 +50,7 @@ class HistoryReader {
 
   enum class Stage : std::uint8_t { kReplaying, kWaiting, kReading, kDone };
 
+  [[nodiscard]] bool is_position_continued() const noexcept;
   [[nodiscard]] std::optional<GapCause> find_start() noexcept;
   [[nodiscard]] std::uint32_t find_handle(const Update& update) const noexcept;
   [[nodiscard]] bool is_event_end(const Update& update) const noexcept;

@@ -99,6 +99,8 @@ struct SegmentHeader : StoredGeometry {
   std::uint64_t symbol_generation;
   std::uint64_t symbol_change_checksum;
   std::uint64_t former_symbol_count;  // It can include those of records after the cursor.
+  // Like symbol_change_position, but the first definition of an id that has had no update does not move it.
+  Checksummed<std::uint64_t> rebinding_position;
   alignas(128) RegionList regions;
   alignas(128) std::array<Checkpoint<StreamState>, 2> checkpoints;
   // Only the next writer loads these two.

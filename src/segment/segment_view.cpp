@@ -21,6 +21,11 @@ bool SegmentView::has_same_symbols_since(std::uint64_t position) const noexcept 
                            compute_part_checksum(change_position, 0));
 }
 
+bool SegmentView::has_same_bindings_since(std::uint64_t position) const noexcept {
+  const Checksummed<std::uint64_t> rebinding = peek_payload(header_->rebinding_position);
+  return rebinding.is_intact() ? rebinding.value <= position : has_same_symbols_since(position);
+}
+
 std::optional<StreamState> SegmentView::read_head() const noexcept {
   const std::uint64_t generation = begin_read(header_->generation);
   if (generation % 2 != 0) return std::nullopt;

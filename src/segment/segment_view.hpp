@@ -29,6 +29,8 @@ class SegmentView : public SegmentLayout, public RingView, public TableView {
   // For a sink's begin(). True only if, from `position` to the checkpoint, ids were only added and none changed its
   // symbol.
   [[nodiscard]] bool has_same_symbols_since(std::uint64_t position) const noexcept;
+  // The same, except that unused ids below the highest can have got a symbol. `position` follows the last install.
+  [[nodiscard]] bool has_same_bindings_since(std::uint64_t position) const noexcept;
 
   // The state at the cursor. Empty if the segment has no usable table, or if the attempt raced with the writer.
   [[nodiscard]] std::optional<StreamState> read_head() const noexcept;

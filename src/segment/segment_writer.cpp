@@ -90,6 +90,7 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   state_.install_partial_count = position.get_feed_position().partial_update_count;
   directory_.truncate(instruments.size());
   if (!has_same_symbols) mark_symbol_change();
+  mark_rebinding();
   store_shared(header_->symbol_generation, ++generation_, std::memory_order_relaxed);
   write_checkpoint();
   end_write(header_->generation, generation_);
@@ -173,12 +174,13 @@ void SegmentWriter::append_control(UpdateKind kind, const std::array<std::uint64
 void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t origin_time_ns) noexcept {
   const bool defines_other_symbol =
       update.kind == UpdateKind::kDefinition && directory_.find_id(update.symbol) != update.instrument_id;
-  SymbolDirectory::Resolution resolution =
-      directory_.resolve_update(update, state_.next_sequence, [&](std::uint32_t instrument_id) {
-        if (instrument_id >= state_.instrument_count) return InstrumentState{};
-        flush_table();
-        return table_writer_.get_state(instrument_id);
-      });
+  const auto get_flushed_entry = [&](std::uint32_t instrument_id) {
+    if (instrument_id >= state_.instrument_count) return InstrumentState{};
+    flush_table();
+    return table_writer_.get_state(instrument_id);
+  };
+  const bool rebinds_id = defines_other_symbol && get_flushed_entry(update.instrument_id) != InstrumentState{};
+  SymbolDirectory::Resolution resolution = directory_.resolve_update(update, state_.next_sequence, get_flushed_entry);
   if (get_former_symbols().size() != state_.former_symbol_count) store_former_symbols(state_.former_symbol_count);
   const std::uint64_t position = state_.ring_position;
   const bool is_known_id = update.instrument_id < state_.instrument_count;
@@ -190,6 +192,7 @@ void SegmentWriter::append_unindexed_record(const Update& update, std::int64_t o
   if (!is_control(update.kind) && !is_empty_message(update)) next_checkpoint_position_ = 0;
   if (moves_symbol(resolution.update)) table_writer_.set_ended_id(resolution.ended_id);
   if (defines_other_symbol && (is_known_id || moves_symbol(resolution.update))) mark_symbol_change();
+  if (rebinds_id || (defines_other_symbol && moves_symbol(resolution.update))) mark_rebinding();
 }
 
 void SegmentWriter::commit() noexcept {

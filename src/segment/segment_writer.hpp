@@ -289,6 +289,9 @@ class SegmentWriter : public SegmentView {
     store_shared(header_->symbol_change_checksum, compute_part_checksum(state_.ring_position, 0),
                  std::memory_order_relaxed);
   }
+  void mark_rebinding() noexcept {
+    SharedStore{}(header_->rebinding_position, Checksummed<std::uint64_t>::make(state_.ring_position));
+  }
   void append_control(UpdateKind kind, const std::array<std::uint64_t, 3>& payload_words) noexcept;
   void store_former_symbols(std::size_t first_index) noexcept;
   [[nodiscard]] bool complete_table(const StreamState& checkpoint) noexcept;

@@ -26,6 +26,7 @@ struct StreamState : StreamPosition {
   std::uint64_t invalidation_ring_position = 0;  // After the last update that invalidated a single instrument.
   FeedMark feed_mark;
   std::uint64_t install_partial_count = 0;  // FeedPosition::partial_update_count at install_ring_position.
+  Epoch previous_epoch;  // That of the records directly before epoch_ring_position. Zero after an install.
   // Later releases add fields here.
 
   // Without the feed time of any of its messages, it may be of an earlier use of the session start.
@@ -90,6 +91,7 @@ struct StreamState : StreamPosition {
     } else if (update.kind == kFlagsRecord) {
       flags = update.payload_words[0];
     } else if (update.kind == kEpochRecord) {
+      previous_epoch = epoch;
       epoch = {update.payload_words[0], update.payload_words[1]};
       clock_bound.offset_ns = update.source_time_ns;
       clock_bound.valid_until_ns = static_cast<std::int64_t>(update.payload_words[2]);

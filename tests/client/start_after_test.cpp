@@ -125,6 +125,36 @@ TEST_F(StartAfter, ContinuesAcrossAFailoverOnlyFromAPositionThatTheNewEpochHas) 
   }
 }
 
+TEST_F(StartAfter, ContinuesFromUpdatesThatTheHostHadBeforeTheNewPublisher) {
+  host.publish_quotes(0, 2);
+  const Epoch epoch = get_position(0).epoch;
+  SegmentWriter& writer = host.get_writer();
+  writer.continue_in_epoch({2}, {{epoch, 4}}, {0, -kNoTimeNs, 0}, test_time_ns);
+  writer.append_update(make_quote(0, 0, {}), test_time_ns);
+  writer.commit();
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = {epoch, 5}}),
+              ElementsAre("update 6 IBM not_fresh", "snapshot 2:6 IBM", "live"));
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = {epoch, 6}}), Contains("gap epoch_change 7.."));
+}
+
+TEST_F(StartAfter, ListingUnderAnUnusedLowerIdIsNoGap) {
+  host.publish(define_symbol(5, "HIGH"));
+  host.publish_quotes(0, 1);
+  host.publish(define_symbol(3, "NEW"));
+  EXPECT_THAT(subscribe({.symbols = {"IBM", "NEW"}, .start_after = get_position(4)}),
+              ElementsAre("update 5 IBM not_fresh", "update 6 NEW not_fresh", "snapshot 1:6 IBM NEW", "live"));
+  host.publish_quotes(4, 1);  // It precedes the definition, so it is not of that symbol.
+  host.publish(define_symbol(4, "LATE"));
+  EXPECT_THAT(subscribe({.symbols = {"LATE"}, .start_after = get_position(6)}), Contains("gap symbol_change 7..8"));
+}
+
+TEST_F(StartAfter, WritersCrashAfterARepeatedDefinitionIsNoGap) {
+  host.publish(define_symbol(0, "IBM"));
+  host.restart_writer();
+  EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = get_position(3)}),
+              ElementsAre("update 4 IBM not_fresh", "snapshot 1:4 IBM", "live"));
+}
+
 TEST_F(StartAfter, WaitsForAHostThatHasNotReachedThePositionsEpoch) {
   const Epoch epoch = get_position(0).epoch;
   EXPECT_THAT(subscribe({.symbols = {"IBM"}, .start_after = {{2}, 4}}), IsEmpty());
