@@ -17,6 +17,8 @@ inline constexpr UpdateKind kStaleMarker{241};
 // The entries between these two, applied to a table without instruments, give the state that replaces the reader's.
 inline constexpr UpdateKind kSnapshotBeginMarker{242};
 inline constexpr UpdateKind kSnapshotEndMarker{243};
+// On a begin marker: the state is an earlier one, or is inside a feed event. Only a live marker shows it to be fresh.
+inline constexpr std::uint8_t kUnconfirmedSnapshotFlag = 2;
 // The epoch has changed, or the reader did not subscribe to the preceding updates.
 inline constexpr UpdateKind kPositionMarker{244};
 

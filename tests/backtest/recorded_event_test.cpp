@@ -165,6 +165,24 @@ TEST_F(RecordedEvent, ExportHasNothingFreshOfTheRunBeforeItsPartOrRange) {
   EXPECT_THAT(list_fresh_bids({}), ElementsAre(0, 200));
 }
 
+TEST_F(RecordedEvent, ExportOfAPartInsideAnEventHasNothingFresh) {
+  start_recorder({});
+  stream_.publish_update(make_partial(make_bid(0, 1)));
+  stream_.publish_heartbeat();
+  stream_.finish_recording();
+  for (const std::vector<std::string>& symbols : {std::vector<std::string>{}, {"A", "B"}}) {
+    stream_.start_recorder(symbols);
+    stream_.finish_recording();
+    const std::string last_part = find_parts(stream_.get_path()).rbegin()->second;
+    run_backtest(write_file(export_csv(open_files(find_input_files(std::array{last_part}), {}))));
+  }
+  for (const auto& [number, path] : find_parts(stream_.get_path())) std::filesystem::remove(path);
+  stream_.start_recorder({});
+  stream_.record_all();
+  stream_.kill_recorder();
+  run_backtest(export_recording());
+}
+
 TEST_F(RecordedEvent, MergedDefinitionWithUnknownFieldsSplitsNoEvent) {
   const std::string header = "time_ns,symbol,kind,bid_price,invalid_fields,update_flags\n";
   static_cast<void>(write_file(header + "0,C,quote,1,,\n"));

@@ -85,8 +85,7 @@ TEST_P(RecordedPosition, RestartedRecorderLosesNoUpdateThatTheRingHas) {
     record_all();
   }
   expect_live_events();
-  const TraceBlock feed = decode_paths({stream_.get_path() + ".*"});
-  EXPECT_EQ(std::ranges::count(feed.updates, UpdateKind::kFeedGap, &Update::kind), 4);
+  EXPECT_EQ(std::ranges::count(replay_paths({stream_.get_path() + ".*"}), UpdateKind::kFeedGap, &Update::kind), 4);
 }
 
 TEST_P(RecordedPosition, JumpInsideAnEventKeepsItFresh) {

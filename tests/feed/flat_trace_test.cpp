@@ -52,6 +52,18 @@ TEST_F(FlatTraceAfterASnapshot, DefaultsOfANewSymbolDoNotEndTheEventOfItsDefinit
   EXPECT_EQ(get_valid_fields("B"), kInitialFields);
 }
 
+TEST(FlatTrace, UpdatesOfAStalePeriodBeforeAGapAreNeitherFreshNorEarly) {
+  TraceBlock block;
+  block.append(0, make_definition(0, 1, make_symbol("A")));
+  block.append(10, make_freshness_marker(false));
+  for (const std::int64_t time_ns : {20, 30}) block.append(time_ns, make_trade(0, time_ns, {1, 1}));
+  block.append(40, make_feed_gap(0));
+  const TraceBlock output = decode_trace(std::make_unique<BufferedTrace>(block));
+  ASSERT_THAT(output.times_ns, testing::ElementsAre(0, 11, 30, 30, 30));
+  for (const std::size_t index : {1, 4}) EXPECT_EQ(output.updates[index].kind, UpdateKind::kFeedGap);
+  for (const std::size_t index : {2, 3}) EXPECT_TRUE(detail::continues_event(output.updates[index]));
+}
+
 // A trade and its quote have one source time, but were received at the times 10 and 12.
 class TimeRangeInsideAnEvent : public testing::Test {
  protected:

@@ -157,6 +157,18 @@ TEST_P(RecordingReplayTest, RestartsOfStrategyRecorderAndPublisherLoseNothing) {
   }
 }
 
+TEST_P(RecordingReplayTest, RecorderThatRestartsWithoutAMissedUpdateLosesNothing) {
+  start_stream(5, {}, 1'000'000);
+  publish_updates(1000);
+  stream_->start_recorder({});
+  stream_->record_all();
+  publish_updates(2000);
+  start_strategy();
+  strategy_.poll_until_current();
+  EXPECT_EQ(strategy_.updates, reference_.updates);
+  EXPECT_THAT(strategy_.gaps, IsEmpty());
+}
+
 TEST_P(RecordingReplayTest, PartsThatAreBeingCompressedLoseNothing) {
   start_stream(5);
   publish_updates(10'000);

@@ -66,16 +66,16 @@ class ResumedRecording : public testing::Test {
   std::ptrdiff_t record_next_run(const std::vector<std::string>& symbols = {}) {
     stream_.start_recorder(symbols);
     stream_.finish_recording();
-    const TraceBlock block = decode_paths({stream_.get_path() + ".*"});
-    for (const TraceBlock& input : {block, decode_paths({find_parts(stream_.get_path()).rbegin()->second})}) {
+    const std::vector<Update> updates = replay_paths({stream_.get_path() + ".*"});
+    for (const auto& input : {updates, replay_paths({find_parts(stream_.get_path()).rbegin()->second})}) {
       MarketTable table;
-      for (const Update& update : input.updates) table.apply_entry(update);
+      for (const Update& update : input) table.apply_entry(update);
       MarketState states;
       for (std::uint32_t id = 0; id < table.get_instrument_count(); ++id)
         states[std::string(table.get_state(id).symbol.get_text())] = table.get_state(id);
       EXPECT_EQ(describe_valid_fields(states), describe_valid_fields(stream_.get_reader_state()));
     }
-    return std::ranges::count(block.updates, UpdateKind::kFeedGap, &Update::kind);
+    return std::ranges::count(updates, UpdateKind::kFeedGap, &Update::kind);
   }
 
   RecordedStream stream_{1, {}, 1'000'000};
@@ -130,7 +130,7 @@ TEST_F(ResumedRecording, OfAQuietSymbolContinuesAtTheCrashedRecordersPosition) {
   const Update trade = make_trade(1, 2, {7, 7});
   stream_.publish_update(trade);
   EXPECT_EQ(record_next_run({"SYM1"}), 1);  // That of the changed subscription.
-  EXPECT_EQ(decode_paths({stream_.get_path() + ".*"}).updates.back().payload_words, trade.payload_words);
+  EXPECT_EQ(replay_paths({stream_.get_path() + ".*"}).back().payload_words, trade.payload_words);
 }
 
 // The ring can be lapped in the time that the state of many books takes to decode.

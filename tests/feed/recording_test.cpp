@@ -9,7 +9,7 @@ namespace furlong {
 namespace {
 
 std::string replay_valid_fields(const std::string& recording) {
-  return describe_valid_fields(compute_state(decode_bytes(recording).updates));
+  return describe_valid_fields(compute_state(replay_trace(open_bytes(recording))));
 }
 
 std::ptrdiff_t count_gaps(const std::string& recording) {

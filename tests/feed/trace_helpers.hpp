@@ -49,7 +49,18 @@ inline TraceBlock generate_trace(const GeneratorConfig& config) {
   return read_all(generator);
 }
 
-// The updates that a publisher would get.
+// The updates that a publisher would get, with its freshness markers left out.
+inline std::vector<Update> replay_trace(std::unique_ptr<Trace> trace) {
+  std::vector<Update> updates = read_all(*flatten_snapshots(std::move(trace))).updates;
+  std::erase_if(updates, [](const Update& entry) { return is_marker(entry.kind); });
+  return updates;
+}
+
+inline std::vector<Update> replay_paths(const std::vector<std::string>& paths) {
+  return replay_trace(open_files(find_input_files(paths), {}));
+}
+
+// The updates of an export, which has further feed gaps around stale periods.
 inline TraceBlock decode_trace(std::unique_ptr<Trace> trace) {
   return read_all(*flatten_snapshots(std::move(trace), [] {}));
 }

@@ -147,6 +147,9 @@ void BlockFileTrace::decode_entries(const BlockHeader& header, std::span<const s
     }
     entries.times_ns[index] -= first_time_ns_;
   }
+  // A keyframe opens with its freshness marker, and repeats an earlier state.
+  if (header.type == BlockType::kKeyframe && entries.size() > 1 && entries.updates[0].kind == kStaleMarker)
+    entries.updates[1].flags |= kUnconfirmedSnapshotFlag;
   has_entries_ = true;
 }
 

@@ -217,9 +217,13 @@ std::uint32_t Recorder::choose_id(InstrumentHandle instrument) {
   return resumed_id ? *resumed_id : id_count_++;
 }
 
-std::uint32_t& Recorder::get_recorded_id(InstrumentHandle instrument) {
+void Recorder::assign_ids() {
   while (recorded_ids_.size() < subscriber_.get_instrument_count())
     recorded_ids_.push_back(choose_id({static_cast<std::uint32_t>(recorded_ids_.size())}));
+}
+
+std::uint32_t& Recorder::get_recorded_id(InstrumentHandle instrument) {
+  assign_ids();
   return recorded_ids_[instrument.index];
 }
 
@@ -278,6 +282,7 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
   const bool is_first = totals_.snapshot_count++ == 0;
   if (!is_first && !gap_cause_ && snapshot.changed_instruments.empty()) return;
   if (resumed_ && !gap_cause_) {
+    assign_ids();  // Only resumed_ has those of the earlier run.
     options_.is_trades_only ? record_position({snapshot.epoch, snapshot.sequence}) : submit_comparison(snapshot);
     position_ = {snapshot.epoch, snapshot.sequence};
     return resumed_.reset();
@@ -290,8 +295,11 @@ void Recorder::on_snapshot(const Snapshot& snapshot) {
     append_entry(poll_time_ns_, make_freshness_marker(false));
   }
   position_ = {snapshot.epoch, snapshot.sequence};
-  copy_table(snapshot).emit_snapshot([this](const Update& entry) { append_entry(poll_time_ns_, entry); },
-                                     std::exchange(gap_cause_, std::nullopt));
+  const auto append_snapshot_entry = [&](Update entry) {
+    if (entry.kind == kSnapshotBeginMarker && snapshot.is_inside_event) entry.flags = kUnconfirmedSnapshotFlag;
+    append_entry(poll_time_ns_, entry);
+  };
+  copy_table(snapshot).emit_snapshot(append_snapshot_entry, std::exchange(gap_cause_, std::nullopt));
 }
 
 MarketTable Recorder::copy_table(const Snapshot& snapshot) {

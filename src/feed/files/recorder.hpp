@@ -58,6 +58,7 @@ class Recorder {
   Recorder(SubscriberOptions subscriber_options, const RecordingOptions& options, FileDescriptor lock);
 
   [[nodiscard]] std::uint32_t choose_id(InstrumentHandle instrument);
+  void assign_ids();
   [[nodiscard]] std::uint32_t& get_recorded_id(InstrumentHandle instrument);
   [[nodiscard]] bool record_symbol_change(const Snapshot& snapshot);
   [[nodiscard]] MarketTable copy_table(const Snapshot& snapshot);

@@ -33,10 +33,11 @@ class RangeTrace final : public BufferedTrace {
                                   format_timestamp(input_.get_trace().get_start_time_ns()));
     }
     if (!has_state) return;
-    Update freshness = make_freshness_marker(table.is_live());
-    if (!table.is_live()) freshness.flags = kRefreshFlag;
-    append_entry(0, freshness);
-    table.emit_snapshot([this](const Update& entry) { append_entry(0, entry); });
+    append_entry(0, make_freshness_marker(table.is_live()));
+    table.emit_snapshot([&](Update entry) {
+      if (entry.kind == kSnapshotBeginMarker && !table.is_live()) entry.flags = kUnconfirmedSnapshotFlag;
+      append_entry(0, entry);
+    });
     if (table.has_former_symbols()) table_ = std::move(table);
   }
 
@@ -138,6 +139,7 @@ class FlatTrace final : public BufferedTrace {
       convert_freshness(entry);
     } else if (entry.kind == kSnapshotBeginMarker) {
       is_inside_snapshot_ = true;
+      is_snapshot_unconfirmed_ = (entry.flags & kUnconfirmedSnapshotFlag) != 0;
       has_input_gap_ = false;
       if (has_valid_fields_) emit_feed_gap(1);
     } else if (entry.kind == kSnapshotEndMarker) {
@@ -182,6 +184,7 @@ class FlatTrace final : public BufferedTrace {
     for (std::size_t index = 0; index < event_index_; ++index)
       append_entry(held_.times_ns[index], held_.updates[index]);
     if (event_index_ != 0) output_time_ns_ = held_.times_ns.back();
+    has_output_values_ |= event_index_ != 0;
     held_.resize(0);
     event_index_ = 0;
   }
@@ -197,19 +200,19 @@ class FlatTrace final : public BufferedTrace {
     if (!on_stale_period_) return append_entry(input_.get_time_ns(), marker);
     if (marker.kind == kStaleMarker) {
       stale_since_ns_ = std::min(stale_since_ns_, input_.get_time_ns());
-      is_range_stale_ |= (marker.flags & kRefreshFlag) != 0;
+      is_snapshot_unconfirmed_ |= input_.get_time_ns() != event_time_ns_;
     } else if (is_stale()) {
       if (std::exchange(stale_since_ns_, kMaxScheduledTimeNs) < input_.get_time_ns()) on_stale_period_();
-      is_range_stale_ = false;
       end_held_event();  // A recorder is stale until the end of a paused event, which no entry need have.
     }
   }
 
-  // The end of a file would end an unfinished event, and make the state of a stale range fresh, so a feed gap cuts
+  // The end of a file would end an unfinished event, and make a snapshot fresh that never was, so a feed gap cuts
   // both.
   void finish_output() {
     if (is_stale()) on_stale_period_();
-    const bool is_cut = is_stale() && event_index_ != held_.updates.size() && (!is_snapshot_held_ || is_range_stale_);
+    const bool is_cut =
+        is_stale() && event_index_ != held_.updates.size() && (!is_snapshot_held_ || is_snapshot_unconfirmed_);
     if (is_cut) std::ranges::for_each(std::span(held_.updates).subspan(event_index_), continue_event);
     stale_since_ns_ = kMaxScheduledTimeNs;
     close_held_event();
@@ -219,9 +222,14 @@ class FlatTrace final : public BufferedTrace {
   void emit_feed_gap(std::uint64_t missing_count) {
     if (is_inside_snapshot_ && has_output_gap_ && !has_valid_fields_) return;
     if (!is_stale()) close_held_event();
-    // Without freshness markers, only the gap can end the old values at the start of the stale period before it. The
-    // updates of that period become an event that it cuts, so none is fresh.
+    // Without freshness markers, only a gap can end the old values at the start of the stale period before it.
     output_time_ns_ = std::max(output_time_ns_, std::min(stale_since_ns_ + 1, input_.get_time_ns()));
+    // The updates of that period become an event that a gap cuts, so none is fresh. None plays before its own time.
+    if (!held_.updates.empty() && event_time_ns_ > output_time_ns_) {
+      if (has_output_values_) append_entry(output_time_ns_, make_feed_gap(source_time_ns_));
+      output_time_ns_ = event_time_ns_;
+    }
+    has_output_values_ = false;
     for (Update& update : held_.updates) {
       continue_event(update);
       append_entry(output_time_ns_, update);
@@ -262,7 +270,8 @@ class FlatTrace final : public BufferedTrace {
   // That event is a snapshot that was read while stale. It can be old or inside an event, so unless a live marker
   // follows, it becomes a part of the next event.
   bool is_snapshot_held_ = false;
-  bool is_range_stale_ = false;  // The input is a range that has been stale from its start.
+  bool is_snapshot_unconfirmed_ = false;  // The last one has that flag, or the input was still stale at a later time.
+  bool has_output_values_ = false;        // A held update has been emitted since the last feed gap.
   bool is_inside_snapshot_ = false;
   bool has_input_gap_ = false;  // Since the start of the last snapshot.
   bool has_output_gap_ = false;
