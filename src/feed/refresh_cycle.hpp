@@ -16,13 +16,18 @@ namespace furlong {
 // levels. So the schedule depends only on the entries and times.
 class RefreshCycle {
  public:
-  // No page fault delays an entry with an id below max_instruments.
+  // No page fault delays an entry with an id below max_instruments. Books and user values also need allocate_rows.
   RefreshCycle(std::int64_t cycle_ns, std::uint32_t max_instruments)
       : cycle_ns_(cycle_ns == kDefaultRefreshCycleNs ? kMinDefaultCycleNs : static_cast<double>(cycle_ns)),
         idle_interval_ns_(cycle_ns == kDefaultRefreshCycleNs ? kIdleIntervalNs : 0) {
     if (max_instruments != 0) table_.set_state(max_instruments - 1, {});
     defined_ids_.reserve(max_instruments);
     is_listed_.resize(max_instruments);
+  }
+
+  // As MarketTable's, before the first entry.
+  void allocate_rows(std::uint32_t user_kind_count, std::uint32_t book_depth) {
+    table_.allocate_rows(table_.get_instrument_count(), user_kind_count, book_depth);
   }
 
   // time_ns does not decrease.

@@ -117,7 +117,9 @@ class PartitionSender {
     }
     session_start_ns_ = 0;
     next_sequence_ = 1;
-    if (refresh_cycle_ns_ != 0) refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
+    if (refresh_cycle_ns_ == 0) return;
+    refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
+    refresh_cycle_->allocate_rows(cluster_.user_kind_count, cluster_.book_depth);
   }
 
   // Among several partitions, whose heartbeats at the usual interval would take the whole thread.

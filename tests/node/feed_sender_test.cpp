@@ -1,6 +1,7 @@
 #include "furlong/feed_sender.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -263,6 +264,34 @@ TEST_F(FeedSenderTest, TheNextSessionIsLaterAndHasNoInstruments) {
   std::erase_if(batches_, [&](const FeedBatch& batch) { return batch.session_start_ns == first.session_start_ns; });
   EXPECT_GT(batches_.at(0).session_start_ns, first.session_start_ns);
   EXPECT_EQ(batches_.at(0).first_sequence, 1U);
+}
+
+TEST(FeedSender, NewBooksAndUserValuesCauseNoPageFaults) {
+  if (kHasSanitizer) GTEST_SKIP() << "a sanitizer's shadow memory has page faults of its own";
+  constexpr std::uint32_t kInstrumentCount = 60'000;
+  const TemporaryDirectory directory;
+  FeedSender sender(
+      {.config_path = directory.write_file("cluster.toml", fmt::format(R"(stream = "test"
+max_instruments = {}
+book_depth = 5
+user_kind_count = 1
+hosts = [{{ name = "alpha", address = "127.0.0.1", roles = ["publisher"] }}]
+feed = {{ source = "udp", line_a = "0.0.0.0:{}", sender_addresses = ["127.0.0.1"], session_file = "session" }}
+)",
+                                                                       kInstrumentCount, find_free_ports()[0])),
+       .queues_updates = false});
+  const std::int64_t time_ns = get_time_ns();
+  const auto send_book = [&](std::uint32_t instrument_id) {
+    Update user_value = make_quote(instrument_id, 0, {});
+    user_value.kind = UpdateKind{16};
+    EXPECT_EQ(sender.send(std::array{make_book_reset(instrument_id, 0, {5, 0}), user_value}, time_ns),
+              PublishResult::kAccepted);
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  const std::int64_t fault_count = send_book(0);
+  EXPECT_LT(send_book(kInstrumentCount - 1) - fault_count, 10);
 }
 
 // With the default options. A quote's source time is its index.

@@ -8,6 +8,7 @@
 #include "feed/trace_helpers.hpp"
 #include "furlong/detail/apply_update.hpp"
 #include "furlong/feed_sender.hpp"
+#include "support/expected_failure.hpp"
 #include "support/free_ports.hpp"
 
 namespace furlong {
@@ -122,6 +123,22 @@ TEST_F(PartitionedFeedSender, SenderOfOnePartitionKeepsItsIdsAndRefusesOtherSymb
   EXPECT_EQ(sender.send(define_symbol(1, "Z"), get_time_ns()), PublishResult::kAccepted);
   EXPECT_THAT(receive_updates(1, 1), ElementsAre(define_symbol(1, "Z")));
   EXPECT_EQ(sender.send(define_symbol(0, "A"), get_time_ns()), PublishResult::kInvalidSymbol);
+}
+
+// Heartbeats take a system call for each partition and line, and a thread makes about 200,000 a second.
+TEST_F(PartitionedFeedSender, OneThreadCanSendTheHeartbeatsOfTheMostPartitions) {
+  constexpr std::int64_t kMaxAgeCount = 10;
+  FeedSender sender({.config_path = file_.streams.front().path, .stream = "test", .queues_updates = false});
+  const std::int64_t end_ns = get_time_ns();
+  std::int64_t heartbeat_count = 0;
+  for (std::int64_t time_ns = end_ns - kMaxAgeCount * kSecondNs; time_ns < end_ns; time_ns += 10 * kMillisecondNs) {
+    sender.send_heartbeat(time_ns);
+    while (sources_.front().poll(get_time_ns()) != nullptr) ++heartbeat_count;
+  }
+  ASSERT_GE(heartbeat_count, kMaxAgeCount);
+  const std::int64_t calls_per_second =
+      64 * 2 * heartbeat_count / kMaxAgeCount * kSecondNs / ClusterConfig().max_age_ns;
+  test_support::expect_failure("heartbeats-of-many-partitions", [&] { EXPECT_LE(calls_per_second, 200'000); });
 }
 
 }  // namespace

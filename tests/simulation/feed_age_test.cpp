@@ -88,6 +88,19 @@ TEST_F(FeedAge, HasNoBoundWhileTheWallClockIsFarOff) {
   EXPECT_GT(count_fresh_samples(0), 900);
 }
 
+TEST_F(FeedAge, CountsAcrossCommonStepsWhileNoMessageArrives) {
+  ASSERT_GT(count_fresh_samples(0), 0);
+  hosts_[kPrimary]->wall_offset_ms = 500;
+  run_for(100 * kMillisecondNs);
+  const std::int64_t feed_time_ns = hosts_[kPrimary]->get_wall_time_ns() - kMillisecondNs;
+  hosts_[kPrimary]->wall_offset_ms = 0;
+  run_for(499 * kMillisecondNs);
+  publish_to_hosts(FeedMessage{kWallOriginNs - kSecondNs, next_sequence_++, feed_time_ns, 0, make_opening(50)});
+  for (int count = 0; count < 20; ++count, run_for(kMillisecondNs)) ASSERT_EQ(get_fresh_bid(), 0);
+  EXPECT_EQ(subscriber_->get_last_state({0}).quote.bid_price, 50);
+  EXPECT_GT(count_fresh_samples(0), 900);
+}
+
 class UntimedHeartbeat : public ScriptedClusterFixture {
  protected:
   void SetUp() override { open_session(); }

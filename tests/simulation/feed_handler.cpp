@@ -204,6 +204,9 @@ void FeedHandler::drain_arbiter(std::int64_t scanned_ns) {
     };
     if (std::ranges::any_of(lowest_items_ | std::views::values, is_withheld)) continue;
     context_.host.publish(*batch);
+    const FeedPosition end{static_cast<std::uint64_t>(batch->session_start_ns),
+                           batch->first_sequence + batch->updates.size()};
+    if (context_.host.get_publisher()->get_admission().get_position() == end) arbiter_->confirm_message();
   }
 }
 

@@ -67,6 +67,14 @@ class MarketTable {
     status_times_ns_.reserve(instrument_count);
   }
 
+  // For a new table whose updates have no more user-defined kinds or levels. It touches the pages of all their rows.
+  void allocate_rows(std::uint32_t instrument_count, std::uint32_t user_kind_count, std::uint32_t book_depth) {
+    user_values_ = {instrument_count, user_kind_count, book_depth};
+    if (instrument_count == 0) return;
+    static_cast<void>(user_values_.open_row(instrument_count - 1));
+    static_cast<void>(user_values_.get_books().open_row(instrument_count - 1, book_depth));
+  }
+
   // For an id below get_instrument_count(). valid_fields accounts for feed gaps, and `sequence` is 0.
   [[nodiscard]] InstrumentState get_state(std::uint32_t instrument_id) const noexcept;
   // The source time with which a snapshot restates the status. It is never before the status's own, if that is known.

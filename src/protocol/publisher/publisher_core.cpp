@@ -291,6 +291,7 @@ void PublisherCore::probe_host(std::uint32_t host_index) noexcept {
 }
 
 void PublisherCore::poll(std::int64_t now_ns) noexcept {
+  admission_.poll_wall_clock(now_ns);
   context_.counters[Counter::kFeedConflict].set(admission_.has_conflict() ? 1 : 0);
   context_.counters[Counter::kFeedExcessDelayNs].set(
       is_feed_late() ? std::min(admission_.get_excess_delay_ns(), kMaxReportedDelayNs) : 0);

@@ -40,6 +40,7 @@ class FeedAdmission {
   // Stops waiting for the call that would confirm a far jump in the sequence.
   void publish_held_jump(std::int64_t now_ns) noexcept;
   void add_clock_sample(const SourceClockSample& sample) noexcept { source_clock_.add_sample(sample); }
+  void poll_wall_clock(std::int64_t now_ns) noexcept { source_clock_.poll_wall_clock(now_ns); }
   // Keeps the session, in a higher generation.
   void adopt_generation(std::uint64_t generation) noexcept { generation_ = generation; }
   // Forgets the session. Messages that arrived before now_ns count no more. Nor do repeats if is_adopted, since another
