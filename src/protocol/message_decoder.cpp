@@ -227,9 +227,8 @@ bool MessageDecoder::decode_data(std::span<const std::byte> datagram) noexcept {
 bool MessageDecoder::is_valid_chunk(std::span<const std::byte> datagram) const noexcept {
   const auto chunk = decode_fixed_part<ChunkHeader>(datagram);
   const StreamPosition& position = chunk.position;
-  if (position.epoch != chunk.header.epoch || !is_valid_sequence(position.next_sequence) ||
-      !is_valid_time(position.origin_time_ns) || position.feed_generation >= kMaxSequence ||
-      position.feed_gap.sequence >= position.next_sequence ||
+  if (!is_valid_sequence(position.next_sequence) || !is_valid_time(position.origin_time_ns) ||
+      position.feed_generation >= kMaxSequence || position.feed_gap.sequence >= position.next_sequence ||
       !check_instrument_id(std::max<std::uint64_t>(position.instrument_count, 1) - 1) ||
       position.former_symbol_count > get_max_former_symbols(config_.max_instruments) ||
       get_chunk_range(datagram).is_empty() ||

@@ -51,6 +51,7 @@ template <typename Struct>
       ((fields = read_unaligned<Fields>(bytes, offset), offset += sizeof(Fields)), ...);
     };
     std::apply(read_fields, Struct::tie_fields(message));
+    if constexpr (requires { message.restore_omitted_fields(); }) message.restore_omitted_fields();
     return message;
   } else {
     return read_fixed_part<Struct>(datagram);

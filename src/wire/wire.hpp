@@ -61,11 +61,12 @@ struct ChunkHeader {
   std::uint64_t base_sequence = 0;
   std::uint64_t checksum = 0;  // With a base_sequence: of the entries that it settles, the omitted ones included.
 
+  void restore_omitted_fields() noexcept { position.epoch = header.epoch; }
   static auto tie_fields(auto& chunk) noexcept {
     static_assert(sizeof(StreamPosition) == 136, "append each new field to this list");
     auto& state = chunk.position;
     return std::tie(chunk.header, chunk.first_instrument_id, chunk.end_instrument_id, chunk.base_sequence,
-                    chunk.checksum, state.epoch, state.next_sequence, state.origin_time_ns, state.feed_generation,
+                    chunk.checksum, state.next_sequence, state.origin_time_ns, state.feed_generation,
                     state.feed_session_id, state.feed_sequence_offset, state.feed_gap.sequence, state.instrument_count,
                     state.former_symbol_count, state.coverage.lacks_snapshot, state.coverage.complete_from,
                     state.partial_feed_sequence, state.partial_update_count, state.open_event_sequence,
@@ -218,7 +219,7 @@ struct RequestMessage {
   std::array<Range, kMaxRangeCount> ranges{};
 };
 
-static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 224 && kFixedSize<ProbeMessage> == 112);
+static_assert(kFixedSize<DataHeader> == 96 && kFixedSize<ChunkHeader> == 208 && kFixedSize<ProbeMessage> == 112);
 static_assert(kFixedSize<StatusMessage> == 384 && kFixedSize<RequestMessage> == 528);
 static_assert(kFixedSize<StatusMessage> <= kMinRequestSize);
 

@@ -157,6 +157,7 @@ void expect_every_byte_to_be_carried() {
   std::iota(values.begin(), values.end(), 1000);
   auto message = std::bit_cast<Struct>(values);
   message.header.body_size = kFixedSize<Struct> - sizeof(WireHeader);
+  if constexpr (std::is_same_v<Struct, ChunkHeader>) message.position.epoch = message.header.epoch;  // It is sent once.
   EXPECT_EQ(std::bit_cast<decltype(values)>(decode_fixed_part<Struct>(encode_fixed_part(message))),
             std::bit_cast<decltype(values)>(message));
 }
