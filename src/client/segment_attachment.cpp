@@ -147,7 +147,11 @@ bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
   if (state.epoch == Epoch{}) return false;
   if (is_new_generation(state)) return true;
   const FeedPosition position = state.get_feed_position();
-  return !is_earlier(position, version_.position) && !state.get_version().lacks_loss_of(version_) &&
+  // No publisher learns of a stated loss that only readers still know, but any later gap voids the same values.
+  const FeedCoverage& coverage = state.coverage;
+  const bool precedes_loss = state.get_version().lacks_loss_of(version_) &&
+                             coverage.complete_from + coverage.lacks_snapshot <= version_.stated_loss.sequence;
+  return !is_earlier(position, version_.position) && !precedes_loss &&
          (!needs_later_origin(position.session_id, version_.position) || get_age_ns(state, replacement_ns_) < 0);
 }
 

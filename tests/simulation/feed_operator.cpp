@@ -45,19 +45,34 @@ bool has_wrong_session(const World& world) {
 
 }  // namespace
 
+bool FeedOperator::has_forgotten_loss(const World& world) {
+  const auto get_key = [](const StateVersion& version) {
+    return std::tie(version.generation, version.position.session_id, version.stated_loss);
+  };
+  bool is_known = false;
+  for (const auto& host : world.hosts) {
+    const StateVersion version = host->get_position().get_version();
+    if (get_key(version) < get_key(last_loss_)) continue;
+    last_loss_ = version;
+    is_known = true;
+  }
+  return !is_known && last_loss_.stated_loss != StatedLoss{} && std::ranges::any_of(world.readers, asks_for_reset);
+}
+
 void FeedOperator::step(World& world) {
+  const bool is_loss_forgotten = has_forgotten_loss(world);
   const bool is_conflict = has_conflict(world);
   if (is_conflict && !world.feed.has_reused_session()) {
     world.truth.report_liveness_violation("a feed conflict without a reused session start");
   }
-  if (!is_conflict && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
+  if (!is_conflict && !is_loss_forgotten && (world.feed.get_run_count() == 1 || !has_wrong_session(world))) {
     reset_due_ns_.reset();
   } else if (!reset_due_ns_) {
     reset_due_ns_ = world.now_ns + world.random.draw(10 * kMillisecondNs, 200 * kMillisecondNs);
   } else if (world.now_ns >= std::max(*reset_due_ns_, suspended_until_ns_)) {
     const std::uint32_t host_index = world.random.draw_index(world.feed_lines.size());
     if (!world.hosts[host_index]->can_publish()) return;
-    if (!world.kinds.contains_any(kResetKinds) && !world.feed.has_reused_session())
+    if (!world.kinds.contains_any(kResetKinds) && !world.feed.has_reused_session() && !is_loss_forgotten)
       world.truth.report_liveness_violation("P4: a reset without a cause");
     reset_feed(world, host_index);
   }

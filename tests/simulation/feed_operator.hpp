@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "segment/feed_order.hpp"
+
 namespace furlong::simulation {
 
 struct World;
@@ -22,6 +24,10 @@ class FeedOperator {
   [[nodiscard]] std::int64_t get_last_reset_ns() const { return last_reset_ns_; }
 
  private:
+  // True if a reader has had a stated loss that every host has lost with its segment, and asks for a reset.
+  [[nodiscard]] bool has_forgotten_loss(const World& world);
+
+  StateVersion last_loss_;  // Of the segment with the highest generation, session and stated loss so far.
   std::int64_t suspended_until_ns_ = 0;
   std::optional<std::int64_t> reset_due_ns_;
   std::uint64_t reset_count_ = 0;
