@@ -122,6 +122,13 @@ bool InstrumentTable::prepare_handles(std::size_t added_count, std::size_t max_s
   return advance_growth(max_step_count);
 }
 
+void InstrumentTable::prepare_later_handles() {
+  // A rebuild takes at most three steps for each handle of the capacity. Without a segment, no price is fresh.
+  constexpr std::size_t kStepsPerHandle = 16;
+  if (is_filtered_ && !handles_.empty())
+    static_cast<void>(prepare_handles(instruments_.size() / 3 + 1, kStepsPerHandle));
+}
+
 bool InstrumentTable::has_invalid_handles() const noexcept {
   const std::span words = std::span(invalid_handle_words_).first(instruments_.size() / 64);
   const std::uint64_t last_mask = (std::uint64_t{1} << (instruments_.size() % 64)) - 1;
@@ -258,6 +265,7 @@ bool InstrumentTable::accept_definition(const Update& definition) noexcept {
   if (ids_[handle] != kNone) return false;
   bind(handle, definition.instrument_id);
   if (handle < previous_count) instruments_[handle].state = {};
+  if (handle == previous_count) prepare_later_handles();
   return true;
 }
 

@@ -71,6 +71,8 @@ class InstrumentTable {
   // True if added_count more handles fit without a rebuild of the hash table. Otherwise it has done a part of that
   // rebuild, for up to max_step_count handles.
   [[nodiscard]] bool prepare_handles(std::size_t added_count, std::size_t max_step_count);
+  // Follows the addition of a single handle. It spreads the next rebuild over the last quarter of the capacity.
+  void prepare_later_handles();
   // Starts the cache miss of a later lookup of `symbol`.
   void prefetch_symbol(const Symbol& symbol) const noexcept;
   // Starts the cache misses of looking up and overwriting every instrument, if they fit a core's cache.

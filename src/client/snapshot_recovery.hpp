@@ -42,6 +42,11 @@ class SnapshotRecovery {
   // Copies the segment's table. If that succeeds, resume_reading must follow with the result.
   [[nodiscard]] std::optional<StreamState> take_snapshot(const SegmentView& view, bool accepts_lower_epoch) noexcept;
   void resume_reading(const SegmentView& view, const StreamState& state, GapCause cause) noexcept;
+  // Follows resume_reading. A filter could hide a skipped update.
+  [[nodiscard]] bool has_skipped_only_empty_messages() const noexcept {
+    return !table_.is_filtered() && batch_.gap.cause == GapCause::kLapped && !may_have_unreported_loss_ &&
+           batch_.snapshot.changed_instruments.empty();
+  }
   // Whether take_snapshot has begun additions, from then until finish_additions, which precedes their snapshot event.
   [[nodiscard]] bool has_added_instruments() const noexcept { return has_added_instruments_; }
   void finish_additions() noexcept { has_added_instruments_ = false; }

@@ -423,6 +423,7 @@ PollStep SubscriberCore::recover() noexcept {
   }
   finish_recovery();
   if (previous.epoch == Epoch{} || batch_.gap.first_sequence > batch_.gap.last_sequence) return PollStep::kDone;
+  if (recovery_.has_skipped_only_empty_messages()) return PollStep::kDone;
   if (batch_.gap.cause != GapCause::kSymbolChange || batch_.gap.first_sequence != batch_.gap.last_sequence)
     changes_.get_queue().merge_queued_into_snapshot();
   metrics_.record_skipped_updates(previous, *state, table_.is_filtered(), now_ns_);

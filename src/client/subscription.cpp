@@ -32,6 +32,7 @@ InstrumentHandle Subscription::add_symbol(std::string_view text) {
   const Symbol symbol = parse_text("symbol", text);
   const std::uint32_t handle = table_.find_or_add_symbol(symbol);
   if (is_listed(handle)) return {handle};
+  table_.prepare_later_handles();
   is_listed_.resize(table_.get_instrument_count());
   if (table_.resolve_symbol(symbol) == kNone) added_symbols_.push_back({symbol, false});
   is_listed_[handle] = true;

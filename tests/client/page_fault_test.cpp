@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/instrument_table.hpp"
+#include "client/subscription.hpp"
 
 namespace furlong {
 namespace {
@@ -30,6 +31,20 @@ TEST(InstrumentTable, AcceptsTheDefinitionsOfASessionWithoutPageFaults) {
   for (const Update& definition : definitions) ASSERT_TRUE(table.accept_definition(definition));
   // The limit allows for code pages. An untouched array of ids would add 39.
   EXPECT_LT(get_page_fault_count() - first_count, 20);
+}
+
+TEST(InstrumentTable, NoSingleAdditionNeedsAWholeRebuild) {
+  InstrumentTable table(true, 0);
+  Subscription subscription(table, {.prefixes = {"P"}});
+  table.reserve_ids(131'072);
+  for (std::uint32_t id = 0; id < 40'000; ++id) {
+    ASSERT_TRUE(table.prepare_handles(1, 0)) << "id=" << id;
+    const std::string text = (id < 20'000 ? "S" : "P") + std::to_string(id);
+    const Symbol symbol = Symbol::parse(text).value_or(Symbol{});
+    if (id < 20'000) static_cast<void>(subscription.add_symbol(text));
+    ASSERT_TRUE(table.accept_definition(make_definition(id, 0, symbol)));
+    ASSERT_EQ(table.find_symbol(symbol), id);
+  }
 }
 
 TEST(InstrumentTable, ReusesItsUserValuesForANewSegment) {

@@ -16,6 +16,21 @@ TEST_F(Recovery, LappedSubscriberGetsExactRangeAndChangedInstruments) {
   EXPECT_THAT(drain(), ElementsAre("update 105 IBM"));
 }
 
+TEST_F(Recovery, LapOfOnlyMessagesWithoutUpdatesIsNoGap) {
+  subscribe();
+  const auto publish_empty_messages = [&] {
+    for (int count = 0; count < 100; ++count) {
+      host.get_writer().append_update(make_invalidation(0, 0, 0), test_time_ns);
+      host.get_writer().commit();
+    }
+  };
+  publish_empty_messages();
+  EXPECT_THAT(drain(), ElementsAre("stale", "snapshot 1:103", "live"));
+  host.get_writer().append_update(define_symbol(0, "IBM"), test_time_ns);
+  publish_empty_messages();
+  EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("stale", "gap lapped 104..204", "snapshot 1:204 IBM", "live"));
+}
+
 TEST_F(Recovery, SubscriberStoppedPastEveryTimeoutRecoversInOnePoll) {
   subscribe();
   test_time_ns += 3600 * kSecondNs;
