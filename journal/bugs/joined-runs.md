@@ -1,4 +1,4 @@
-# Two runs of a feed under one session start are joined (open)
+# Two runs of a feed under one session start are joined (open in part)
 
 **Found by** the simulation, whose handlers [withhold these cases](../simulation-exemptions.md#indistinguishable-histories). It has not been shown on real processes.
 
@@ -12,6 +12,12 @@ One symbol's bid is then fresh as another's.
 | The new run's messages below the old position are all lost, or its handler drops them | None arrives |
 | The table is a handler's snapshot, and no message of its run has followed | A snapshot has no feed time, so the new run's earlier messages count as repeats |
 
+**Fix of the second.** The source had sent a snapshot's messages before the handler loaded it. With `feed.max_clock_error`, a message below the snapshot's sequence
+is now a conflict if the wall clock shows that it was sent over 100 ms after the load. That applies until a later message gives the table a feed time.
+With `age_from = "arrival"` nothing relates feed times to the load, so that case stays open. So does a restart whose messages reach the old position within those 100 ms.
+
+**Cost.** One comparison and one store for each call. A wall clock that is further behind than declared, by over 100 ms, can make such a repeat a conflict, which needs `reset-feed`.
+
 **No fix is possible for the first.** "Messages 1 to 8, a pause, message 9" gives a publisher the same calls, byte for byte. There P4 and P7 require the fresh price that is wrong here.
 
 | Option | Why it lost |
@@ -23,4 +29,5 @@ One symbol's bid is then fresh as another's.
 
 `FeedSender` states a later session start for each run, so this takes another sender or a linked handler.
 
-**Test.** Expected to fail: `ReusedSession.IsNotJoined*`.
+**Test.** `ReusedSession.IsNotJoinedToASnapshot` and `*AheadOfTheLastMessage` fail without the fix.
+Expected to fail: `ReusedSession.IsNotJoinedAtExactlyTheOldPosition` and `IsNotJoinedToASnapshotWithAgesFromArrival`.

@@ -43,7 +43,33 @@ TEST_F(ReusedSession, IsNotJoinedAtExactlyTheOldPosition) {
 TEST_F(ReusedSession, IsNotJoinedToASnapshot) {
   ASSERT_EQ(admit_snapshot(kJoinSequence, make_opening(100)), kAccepted);
   send_second_run(1);
-  expect_open_bug();
+  EXPECT_TRUE(admission_.has_conflict());
+  EXPECT_EQ(get_valid_bid(), 100);
+}
+
+TEST_F(ReusedSession, IsNotJoinedToASnapshotAheadOfTheLastMessage) {
+  ASSERT_EQ(admit_message(1, make_opening(99)), kAccepted);
+  ASSERT_EQ(admit_message(3, {}), kAccepted);
+  ASSERT_EQ(admit_snapshot(kJoinSequence, make_opening(100)), kAccepted);
+  send_second_run(kJoinSequence - 1);
+  EXPECT_TRUE(admission_.has_conflict());
+  EXPECT_EQ(get_valid_bid(), 100);
+}
+
+// The wall clock is wrong at the load, and then by an hour in either direction.
+TEST_F(ReusedSession, LateRepeatOfASnapshotsMessageIsNoConflict) {
+  constexpr std::int64_t kHourNs = 3600 * kSecondNs;
+  const std::int64_t feed_time_ns = get_feed_time_ns();
+  sink_.wall_error_ns = -kSecondNs;
+  ASSERT_EQ(admit_snapshot(kJoinSequence, make_opening(100)), kAccepted);
+  for (const std::int64_t wall_error_ns : {std::int64_t{0}, -kHourNs, kHourNs, std::int64_t{0}}) {
+    now_ns_ += kSecondNs;
+    sink_.wall_error_ns = wall_error_ns;
+    EXPECT_EQ(admission_.admit_message({session_start_ns_, kJoinSequence - 1, feed_time_ns, now_ns_, {}}, now_ns_),
+              kAccepted);
+  }
+  EXPECT_EQ(admit_message(kJoinSequence, {make_bid(101)}), kAccepted);
+  EXPECT_EQ(get_valid_bid(), 101);
 }
 
 TEST_F(ReusedSession, IsNotJoinedToASnapshotWithAgesFromArrival) {

@@ -167,6 +167,7 @@ inline PublishResult FeedAdmission::publish_numbered(const FeedBatch& call, std:
 
   measure_times(call, now_ns);
   has_loss_ = false;
+  snapshot_sequence_ = 0;
   if (newest_.next_sequence == 0) oldest_ = {call.feed_time_ns, position_.next_sequence + 1};
   newest_ = {call.feed_time_ns, end_sequence};
   const std::uint64_t sequence = std::exchange(position_.next_sequence, end_sequence);
@@ -284,6 +285,8 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
   }
   const PublishResult result = enter_position(call, call.first_sequence, now_ns);
   if (result != PublishResult::kAccepted) return result;
+  snapshot_sequence_ = snapshot.next_sequence;
+  snapshot_load_ns_ = clocks_.get_time_ns();
   has_snapshot_start_ = has_snapshot_start_ || newest_.next_sequence == 0;
   sink_.load_snapshot(skip_to_last_gap(snapshot.updates), now_ns);
   sink_.confirm_position(position_.next_sequence, times_);
@@ -428,9 +431,10 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   }
   const FeedMark own{call.feed_time_ns, end_sequence};
   const bool precedes_heartbeat = end_sequence > position_.next_sequence && heartbeat_time_ns_ > call.feed_time_ns;
-  has_conflict_ = has_conflict() || (end_sequence != call.first_sequence && !is_private &&
-                                     (precedes_heartbeat || contradicts(newest_, call.first_sequence, own, 0) ||
-                                      contradicts_stream(call.first_sequence, own)));
+  has_conflict_ =
+      has_conflict() || (end_sequence != call.first_sequence && !is_private &&
+                         (precedes_heartbeat || contradicts(newest_, call.first_sequence, own, 0) ||
+                          contradicts_stream(call.first_sequence, own) || contradicts_snapshot(call, now_ns)));
   if (has_conflict_) [[unlikely]]
     return PublishResult::kFeedConflict;
   if (first.next_sequence > position_.next_sequence) [[unlikely]] {
@@ -453,6 +457,7 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   held_jump_.clear();
   has_snapshot_start_ = has_conflict_ = has_loss_ = false;
   oldest_ = newest_ = {};
+  snapshot_sequence_ = 0;
   highest_loss_ = reached_loss_ = snapshot_loss_ = {};
   reported_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
@@ -469,6 +474,15 @@ inline bool FeedAdmission::contradicts_stream(std::uint64_t first_sequence, cons
   const std::int64_t first_time_ns = newest_.next_sequence == 0 ? own.feed_time_ns : oldest_.feed_time_ns;
   return !has_snapshot_start_ || own.feed_time_ns > mark.feed_time_ns ||
          mark.feed_time_ns - first_time_ns > kSnapshotJitterNs;
+}
+
+// A snapshot has no feed time, but the source had sent its messages before the handler loaded it. The message's age is
+// by the present wall clock, so a step of that clock since the load has no effect.
+inline bool FeedAdmission::contradicts_snapshot(const FeedBatch& call, std::int64_t now_ns) const noexcept {
+  if (call.first_sequence >= snapshot_sequence_ || config_.feed_clock != FeedClock::kDeclared) [[likely]]
+    return false;
+  const std::int64_t max_age_ns = clocks_.get_wall_time_ns() + config_.max_clock_error_ns - call.feed_time_ns;
+  return max_age_ns >= 0 && now_ns - max_age_ns > snapshot_load_ns_ + kSnapshotJitterNs;
 }
 
 bool FeedAdmission::is_confirmed_by_stream(const FeedPosition& position) const noexcept {

@@ -99,6 +99,7 @@ class FeedAdmission {
                                              std::int64_t now_ns) noexcept;
   void enter_session(const FeedPosition& position, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool contradicts_stream(std::uint64_t first_sequence, const FeedMark& own) const noexcept;
+  [[nodiscard]] bool contradicts_snapshot(const FeedBatch& call, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool is_confirmed_by_stream(const FeedPosition& position) const noexcept;
   PublishResult admit_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
   PublishResult publish_numbered(const FeedBatch& call, std::uint64_t message_count, std::int64_t now_ns) noexcept;
@@ -130,6 +131,9 @@ class FeedAdmission {
   FeedMark newest_;                     // Only its feed_time_ns and next_sequence: the newest admitted message.
   FeedMark oldest_;                     // The same for the first one of the session.
   std::int64_t heartbeat_time_ns_ = 0;  // The latest feed time of an accepted heartbeat.
+  // The next_sequence of a snapshot that no message has followed, or 0, and the time of its load.
+  std::uint64_t snapshot_sequence_ = 0;
+  std::int64_t snapshot_load_ns_ = 0;
   FeedTimes times_;
   std::uint64_t timed_call_count_ = 0;
   std::int64_t excess_delay_ns_ = 0;
