@@ -12,9 +12,9 @@
 - A feed time that was once ahead of the bound is never fresh. A source repeats such a time while its own clock is below its running maximum.
 - A reply counts as rounded down by the greatest common divisor of its value and one second. That needs no state and no key, and is a few nanoseconds for a fine clock.
 - A reply that is not later than the one that gave the bound is ignored. So a clock that stands still ages, and a repeated reply loosens nothing.
-- Four sessions keep their bounds, instead of two.
+- Eight sessions keep their bounds, instead of two. The publisher reads the wall clock also while no message arrives.
 
-**Test.** `ClockProperty`, `DeclaredFeedClock.CommonStepBack*` and `FeedTimeThatWasAhead*`, `ProbedFeedClock.ClockThatStandsStill*` and `RepeatedReply*`.
+**Test.** `ClockProperty`, `FeedAge.CountsAcrossCommonSteps*`, `DeclaredFeedClock.CommonStepBackHides*` and `FeedTimeThatWasAhead*`, `ProbedFeedClock.ClockThatStandsStill*` and `RepeatedReply*`.
 The property test found two mistakes in the fix: the allowance for drift was rounded up in each reading, and a correction forgot a slew that preceded it.
 
 **Cost.** A step back of a publisher's wall clock by up to 1.1 s adds its size to the ages for that long. The wall clock is read every 100 µs instead of every millisecond.

@@ -44,6 +44,7 @@ LineSenderOptions select_lines(const Config& config, const std::string& address_
   LineSenderOptions options = make_sender_options(config.feed, config.cluster);
   options.source_address = *address;
   options.needs_clock_probes = config.cluster.feed_clock != FeedClock::kDeclared;
+  options.may_repeat_position = config.cluster.feed_clock != FeedClock::kArrival;
   if (!address_text.empty()) options.line_addresses.clear();
   return options;
 }
@@ -111,7 +112,7 @@ class PartitionSender {
   }
 
   void end_session() {
-    if (std::exchange(has_updates_, false)) {
+    if (std::exchange(has_updates_, false) && cluster_.feed_clock != FeedClock::kArrival) {
       now_ns_ = get_time_ns();
       send_batch({});  // It reveals a loss at the end.
     }

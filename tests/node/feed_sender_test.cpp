@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "config/config.hpp"
@@ -179,6 +180,19 @@ TEST_F(FeedSenderTest, EndOfASessionAndOfTheSenderRepeatTheLastPosition) {
       ASSERT_LT(get_time_ns(), deadline_ns);
     }
     EXPECT_EQ(batch->first_sequence, 3U);
+  }
+}
+
+TEST_F(FeedSenderTest, NoHeartbeatOfItsOwnMakesAStateFreshIfAgesCountFromTheArrival) {
+  std::ofstream(config_.path, std::ios::app) << "age_from = 'arrival'\n";
+  {
+    FeedSender sender({.config_path = config_.path, .queues_updates = false});
+    ASSERT_EQ(sender.send(opening_, get_time_ns()), PublishResult::kAccepted);
+    sender.end_session();
+    ASSERT_EQ(sender.send(opening_, get_time_ns()), PublishResult::kAccepted);
+  }
+  for (const std::int64_t end_ns = get_time_ns() + 20 * kMillisecondNs; get_time_ns() < end_ns;) {
+    while (const FeedBatch* batch = source_.poll(get_time_ns())) EXPECT_FALSE(batch->updates.empty());
   }
 }
 

@@ -31,6 +31,8 @@ struct LineSenderOptions {
   // For repairs: 1.3 s of 10M updates/s. It is at least the MTU, or 0 for a sender that offers none.
   std::size_t retained_bytes = 128U << 20U;
   bool needs_clock_probes = false;  // Its feed times are not of the wall clock.
+  // For ThreadedLineSender. False if ages count from the arrival, since any heartbeat then makes the last state fresh.
+  bool may_repeat_position = false;
 };
 
 // Both lines of `feed`, each from the sender address of its interface, or else from the first one. Throws

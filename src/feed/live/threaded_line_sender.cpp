@@ -101,7 +101,8 @@ bool ThreadedLineSender::Queue::push_message(const FeedBatch& message) noexcept 
   return true;
 }
 
-ThreadedLineSender::Partition::Partition(const LineSenderOptions& options) : lines(options) {
+ThreadedLineSender::Partition::Partition(const LineSenderOptions& options)
+    : lines(options), may_repeat_position(options.may_repeat_position) {
   for (Queue* each_queue : {&queue, &sent_queue}) {
     each_queue->messages.reserve(kMaxQueuedMessageCount);
     each_queue->updates.reserve(kMaxQueuedUpdateCount);
@@ -135,7 +136,8 @@ ThreadedLineSender::~ThreadedLineSender() {
     if (now_ns >= next_heartbeat_ns) {
       next_heartbeat_ns = now_ns + kMinLingerNs / 4;
       for (const auto& partition : partitions_) {
-        if (partition->last_heartbeat.first_sequence > 1) partition->lines.send(partition->last_heartbeat);
+        if (partition->may_repeat_position && partition->last_heartbeat.first_sequence > 1)
+          partition->lines.send(partition->last_heartbeat);
       }
     }
     std::int64_t activity_ns = update_time_ns_;

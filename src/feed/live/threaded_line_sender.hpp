@@ -29,8 +29,8 @@ class ThreadedLineSender {
   ThreadedLineSender(std::span<const LineSenderOptions> partitions, bool is_queue_enabled);
   ThreadedLineSender(const ThreadedLineSender&) = delete;
   ThreadedLineSender& operator=(const ThreadedLineSender&) = delete;
-  // It first repeats its last position and feed time, which reveals a loss at the end. After recent updates it also
-  // answers repair requests until they cease, for 20 ms to 1 s.
+  // With may_repeat_position, it first repeats its last position and feed time, which reveals a loss at the end. After
+  // recent updates it also answers repair requests until they cease, for 20 ms to 1 s.
   ~ThreadedLineSender();
 
   // One thread calls it. Joined messages have the feed time of the first. A clock probe's reply has get_time_ns() plus
@@ -68,6 +68,7 @@ class ThreadedLineSender {
     alignas(64) LineSender lines;
     Queue sent_queue;
     FeedClockState clock;
+    bool may_repeat_position;
     FeedBatch last_heartbeat;  // The position and the feed time after the last message.
   };
 
