@@ -9,6 +9,8 @@
 | 7 to 10% of fresh `read_changes` batches had rows from before and after one event | A poll's changes end after 20 µs, and the batch's next poll read the ring first | A batch is one poll, whose changes have no time limit |
 | A fresh batch ended inside an event | `max_count`, or a status between two of its updates | `max_count` cuts only at an event's end, or in a batch that is not fresh. A batch that ends inside an event is not fresh |
 
+The first fix reported `LIVE` directly after that `STALE`, so a program with its own state quoted from half of the event (`fixes2-live_inside_open_event_of_batch.py`). `LIVE` now waits for the end.
+
 A held event now hides the host's later flags from the reader, so the diagnosis of a stale period reads them from the segment's head.
 
 | Option that lost | Why |
@@ -20,5 +22,5 @@ A held event now hides the host's later flags from the reader, so the diagnosis 
 
 **Tests.** `tests/python/test_python_batch_events.py`, `FeedEvent.HostsOwnRecordsInsideAnEventKeepItHeld` and `FlagsBehindAHeldEventExplainItsStalePeriod`.
 
-**Cost.** A batch can exceed `max_count` by the rest of an event. A program that tests the freshness of an open event's batch gets `STALE` and `LIVE`, and so cancels its other orders once.
+**Cost.** A batch can exceed `max_count` by the rest of an event. A program that tests the freshness of an open event's batch gets `STALE`, and so has no orders until the event ends.
 A batch of changes that `max_count` cuts still leaves other instruments of its events for the next one, as `on_change` does.

@@ -6,7 +6,7 @@
 
 **Cause.** `on_event_end` has no partition, and other partitions have their turns inside an open event.
 
-**Fix.** While one of several partitions has an open event, the combined status is `kStale` and the combined deadline has passed. Queries and `on_partition_status` are unchanged.
+**Fix.** While one of several partitions has an open event, the combined status is `kStale`, and `kBlind` after 1 s, which a review found missing. The combined deadline has passed. Queries and `on_partition_status` are unchanged.
 Withholding the others' `on_event_end` lost, because a publisher that dies inside an event would stop them all. An argument lost, because the existing programs would not read it.
 
 **Test.** `Partitions.OpenEventIsAStalePeriodOfTheCombinedStatusOnly`.

@@ -135,17 +135,24 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
                             .is_live_unreported = is_live_unreported_,
                             .open_event_partitions = open_event_partitions_,
                             .epoch = subscriber_->get_epoch()};
+  // A program quotes again at kLive, so its rows must not end with a part of an event then.
+  const auto is_live_due = [&] {
+    return is_live_unreported_ && (std::is_same_v<Row, ChangeRow> || !subscriber_->batch_->has_open_event());
+  };
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     while (true) {
       subscriber_->poll_pending_while(handler, [&] { return handler.can_continue(); });
-      if (!rows.empty() || is_live_unreported_ || !is_real_time_ || get_time_ns() >= deadline_ns) break;
+      if (!rows.empty() || is_live_due() || !is_real_time_ || get_time_ns() >= deadline_ns) break;
       // A poll also follows a timeout: only a poll records the deadline of the state that the program then acts on.
       wait_until(subscribers, deadline_ns);
     }
   } catch (const BatchComplete&) {  // NOLINT(bugprone-empty-catch): it only ends the loop.
   }
-  if (handler.event.is_none() && std::exchange(is_live_unreported_, false)) handler.event = to_python(Status::kLive);
+  if (handler.event.is_none() && is_live_due()) {
+    is_live_unreported_ = false;
+    handler.event = to_python(Status::kLive);
+  }
   last_batch_ = std::make_shared<BatchExpiry>();
   return {std::move(handler), last_batch_, expired_batches_};
 }

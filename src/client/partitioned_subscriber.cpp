@@ -9,13 +9,20 @@ namespace furlong {
 
 using detail::PollStep;
 
+inline Status PartitionedSubscriber::get_event_status(const Partition& partition) const noexcept {
+  if (!has_open_event(partition.core->get_batch())) [[likely]]
+    return Status::kLive;
+  const std::optional<std::int64_t>& since_ns = partition.open_event_since_ns;
+  return since_ns && idle_batch_.clock() - *since_ns >= kBlindTimeoutNs ? Status::kBlind : Status::kStale;
+}
+
 // A blind subscriber stays so until it is live, as with one partition.
 template <typename GetStatus>
 Status PartitionedSubscriber::combine_statuses(GetStatus get_status) const noexcept {
   Status status = former_fresh_ != 0 ? Status::kStale : Status::kLive;
   for (PartitionSet rest = open_ & ~joining_; rest != 0; rest &= rest - 1) {
-    SubscriberCore& core = *partitions_[std::countr_zero(rest)].core;
-    status = std::max({status, get_status(core), has_open_event(core.get_batch()) ? Status::kStale : Status::kLive});
+    const Partition& partition = partitions_[std::countr_zero(rest)];
+    status = std::max({status, get_status(*partition.core), get_event_status(partition)});
   }
   return status != Status::kLive && index_.status == Status::kBlind ? Status::kBlind : status;
 }
@@ -80,6 +87,12 @@ bool PartitionedSubscriber::skip_turn() noexcept {
 }
 
 inline void PartitionedSubscriber::finish_turn() noexcept {
+  Partition& partition = partitions_[current_];
+  if (!has_open_event(partition.core->get_batch())) {
+    partition.open_event_since_ns.reset();
+  } else if (!partition.open_event_since_ns) {
+    partition.open_event_since_ns = partition.core->get_poll_time_ns();
+  }
   if (std::exchange(has_snapshot_, false)) joining_ &= ~make_partition_set(current_, current_);
   is_in_turn_ = false;
   current_ = (current_ + 1) % kMaxPartitionCount;

@@ -94,7 +94,8 @@ class PartitionedSubscriber {
     ReaderPosition start_after;                   // For its first core.
     std::optional<ReaderPosition> lost_position;  // Its first snapshot follows a gap from there.
     detail::PendingWork pending_work;
-    std::size_t change_count = 0;  // Delivered since pending_work was updated.
+    std::optional<std::int64_t> open_event_since_ns;  // Each of its turns since then has ended with an open event.
+    std::size_t change_count = 0;                     // Delivered since pending_work was updated.
   };
 
   // In partitioned_subscription.cpp.
@@ -125,6 +126,7 @@ class PartitionedSubscriber {
   [[nodiscard]] std::uint32_t translate_id(std::uint32_t instrument_id) const noexcept {
     return instrument_id * rule_.get_count() + current_;
   }
+  [[nodiscard]] Status get_event_status(const Partition& partition) const noexcept;
   template <typename GetStatus>
   [[nodiscard]] Status combine_statuses(GetStatus get_status) const noexcept;
   [[nodiscard]] Status combine_reported_statuses() const noexcept;

@@ -7,8 +7,6 @@
 namespace furlong {
 namespace {
 
-// Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
-constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
 constexpr std::int64_t kMaxAgesPerHysteresis = 4;
 // After a reset, the publishers need this long for a message, an election and the first refreshes.
 constexpr std::int64_t kResetDurationNs = 120 * kMillisecondNs;

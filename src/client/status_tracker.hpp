@@ -8,6 +8,9 @@
 
 namespace furlong {
 
+// Short of one second, so that a subscriber that polls every few milliseconds reports blind by that deadline.
+inline constexpr std::int64_t kBlindTimeoutNs = 980 * kMillisecondNs;
+
 // Derives a subscriber's status from its deadline, keeps the reported one in batch.status, and accounts for the time in
 // which it is not live.
 class StatusTracker {

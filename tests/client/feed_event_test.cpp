@@ -147,16 +147,20 @@ TEST_F(FeedEvent, FlagsBehindAHeldEventExplainItsStalePeriod) {
 TEST_F(FeedEvent, ListingThatWasHeldIsNotFreshWithoutItsStatus) {
   constexpr std::uint32_t kNew = 3;
   subscribe({.max_age_ns = kSecondNs});
-  host.publish(make_status(kNew, 0, TradingStatus::kHalted));  // It precedes the definition, so it is unknown.
+  host.publish(make_gap_update(4, 6));
+  for (const auto& [instrument_id, symbol] : {std::pair(kIbm, "IBM"), {kBac, "BAC"}, {kXom, "XOM"}})
+    host.publish_batch({define_symbol(instrument_id, symbol), make_status(instrument_id, 0, TradingStatus::kTrading)});
+  drain();
+  drain_after(100 * kMillisecondNs);
   Update definition = define_symbol(kNew, "NEW");
   definition.flags = 0;
   host.publish(definition);
   EXPECT_THAT(drain(), IsEmpty());
   EXPECT_THAT(drain_after(100 * kMillisecondNs), IsEmpty());  // The subscriber checks whether all are valid again.
   host.publish_batch({make_last(kNew, 1), make_last(kNew, 2)});
-  EXPECT_THAT(drain(), ElementsAre("update 5 NEW not_fresh", "update 6 NEW not_fresh", "update 7 NEW not_fresh"));
+  EXPECT_THAT(drain(), ElementsAre("update 11 NEW not_fresh", "update 12 NEW not_fresh", "update 13 NEW not_fresh"));
   host.publish(make_status(kNew, 0, TradingStatus::kTrading));
-  EXPECT_THAT(drain(), ElementsAre("update 8 NEW"));
+  EXPECT_THAT(drain(), ElementsAre("update 14 NEW"));
 }
 
 TEST_F(FeedEvent, EventThatIsTooLargeToHoldBackIsFreshOnlyOnceItsEndIsRead) {

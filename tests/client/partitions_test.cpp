@@ -320,6 +320,8 @@ TEST_F(Partitions, OpenEventIsAStalePeriodOfTheCombinedStatusOnly) {
   EXPECT_THAT(drain(), ElementsAre("0 update 5 AAPL not_fresh", "stale", "1 update 3 IBM"));
   EXPECT_EQ(subscriber->get_fresh_until_ns(), kNeverFreshNs);
   EXPECT_TRUE(is_fresh("BAC") && is_fresh("IBM") && !is_fresh("AAPL"));
+  EXPECT_THAT(run_for(kSecondNs * 9 / 10), IsEmpty());
+  EXPECT_THAT(run_for(kSecondNs / 10), ElementsAre("blind"));
   host.publish_quote("BAC");
   EXPECT_THAT(drain(), ElementsAre("0 update 6 BAC", "live"));
   EXPECT_TRUE(is_fresh("AAPL"));

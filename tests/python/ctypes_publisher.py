@@ -39,6 +39,10 @@ def make_trade_summary(instrument_id, price, size, volume):
     return struct.pack(HEADER + "qQQ", instrument_id, 5, 3, 0, SOURCE_TIME_NS, price, size, volume)
 
 
+def clear_end_flag(update):
+    return update[:5] + b"\0" + update[6:]
+
+
 class Publisher:
     """Publishes a sequenced feed as the stream "python" in `directory`, with a ring of 4096 slots."""
 

@@ -6,11 +6,20 @@ tests/client/delivery_forms_property_test.cpp has the same property for C++.
 import os
 import random
 import subprocess
-import threading
+import sys
 import time
+from pathlib import Path
 
 import pytest
-from ctypes_publisher import Publisher, make_definition, make_invalidation, make_quote, make_status, make_trade
+from ctypes_publisher import (
+    Publisher,
+    clear_end_flag,
+    make_definition,
+    make_invalidation,
+    make_quote,
+    make_status,
+    make_trade,
+)
 
 import furlong
 from furlong import UpdateKind
@@ -21,10 +30,6 @@ TIMEOUT_SECONDS = 30
 MAX_AGE_NS = 60 * 10**9
 
 
-def clear_end_flag(update):
-    return update[:5] + b"\0" + update[6:]
-
-
 def pause_feed(publisher):
     time.sleep(0.001)  # The publisher drops a heartbeat that follows a record by a small part of max_age.
     publisher.publish_heartbeat()
@@ -33,7 +38,7 @@ def pause_feed(publisher):
 @pytest.fixture
 def publisher(build_directory, tmp_path, request):
     library_path = build_directory / "src/c_api/libfurlong_publisher.so"
-    publisher = Publisher(library_path, tmp_path, max_instruments=1024, max_age=getattr(request, "param", "1ms"))
+    publisher = Publisher(library_path, tmp_path, max_age=getattr(request, "param", "1ms"))
     for index, symbol in enumerate([*SYMBOLS, "OTHER"]):
         publisher.publish(make_definition(index, symbol.encode()), make_quote(index, 1, 2))
     yield publisher
@@ -59,6 +64,7 @@ class BatchStrategy:
         self.subscriber, self.is_conflating = subscriber, is_conflating
         self.orders = get_fresh_bids(subscriber)
         self.volume = 0
+        self.is_live = True
 
     def apply_row(self, row):
         instrument = int(row["instrument"])
@@ -84,6 +90,8 @@ class BatchStrategy:
         else:
             for instrument in rows["instrument"].tolist():
                 self.orders.pop(instrument, None)
+        if isinstance(batch.event, furlong.Status):
+            self.is_live = batch.event is furlong.Status.LIVE
         if isinstance(batch.event, furlong.Gap) or batch.event in (furlong.Status.STALE, furlong.Status.BLIND):
             self.orders.clear()
         elif batch.event is not None:
@@ -96,7 +104,7 @@ class BatchStrategy:
 @pytest.mark.parametrize("has_bad_updates", [False, True], ids=["valid", "invalid"])
 def test_batches_give_the_orders_and_trades_of_a_plain_subscriber(publisher, tmp_path, seed, conflate, has_bad_updates):
     generator = random.Random(seed)
-    volume = order_count = 0
+    volume, order_count, is_event_open = 0, 0, False
     with open_subscriber(tmp_path) as reference, open_subscriber(tmp_path, conflate=conflate) as subscriber:
         strategy = BatchStrategy(subscriber, conflate)
         for step in range(400):
@@ -115,13 +123,17 @@ def test_batches_give_the_orders_and_trades_of_a_plain_subscriber(publisher, tmp
                     update = make_quote(instrument_id, bid, bid + 1)
                 updates.append(clear_end_flag(update) if generator.randrange(2) else update)
             publisher.publish(*updates) if updates else pause_feed(publisher)
+            is_event_open = updates[-1] == clear_end_flag(updates[-1]) if updates else is_event_open
             if generator.randrange(3) == 0:
                 continue
             max_count = generator.choice([1, 2, 1000])
             while strategy.read_batch(max_count):
                 pass
             reference.poll()
-            assert strategy.orders == get_fresh_bids(reference), f"step={step}"
+            if strategy.is_live:
+                assert strategy.orders == get_fresh_bids(reference), f"step={step}"
+            else:
+                assert is_event_open and strategy.orders.items() <= get_fresh_bids(reference).items(), f"step={step}"
             order_count += len(strategy.orders)
         publisher.publish(make_quote(UNSUBSCRIBED_ID, 1, 2))
         while strategy.read_batch(1000):
@@ -136,10 +148,10 @@ def test_open_event_is_followed_by_stale_and_by_its_end(publisher, tmp_path):
         pause_feed(publisher)
         batch = subscriber.read_batch(0)
         assert batch.updates["size"].tolist() == [0, 100] and not batch.is_fresh()
-        assert [subscriber.read_batch(0).event for _ in range(3)] == [furlong.Status.STALE, furlong.Status.LIVE, None]
+        assert [subscriber.read_batch(0).event for _ in range(3)] == [furlong.Status.STALE, None, None]
         assert get_fresh_bids(subscriber) == {1: 5, 2: 1}
         publisher.publish(make_quote(UNSUBSCRIBED_ID, 1, 2))
-        assert subscriber.read_batch(0).event == furlong.EventEnd(partition=0)
+        assert [subscriber.read_batch(0).event for _ in range(2)] == [furlong.EventEnd(0), furlong.Status.LIVE]
         assert get_fresh_bids(subscriber) == {0: 1, 1: 5, 2: 1}
 
 
@@ -147,40 +159,28 @@ def test_snapshot_inside_an_event_is_followed_by_its_end(publisher, tmp_path):
     publisher.publish(clear_end_flag(make_quote(0, 5, 6)))
     with furlong.Subscriber("python", SYMBOLS, directory=tmp_path, max_age_ns=MAX_AGE_NS) as subscriber:
         assert subscriber.read_batch(0).event.is_inside_event
-        assert subscriber.read_batch(0).event is furlong.Status.LIVE
+        assert subscriber.read_batch(0).event is None
         publisher.publish(make_quote(UNSUBSCRIBED_ID, 1, 2))
-        assert subscriber.read_batch(0).event == furlong.EventEnd(partition=0)
+        assert [subscriber.read_batch(0).event for _ in range(2)] == [furlong.EventEnd(0), furlong.Status.LIVE]
 
 
-def test_change_batch_is_of_one_state_while_events_arrive(publisher, tmp_path):
-    instrument_ids = range(UNSUBSCRIBED_ID + 1, 904)
-    publisher.publish(*(make_definition(index, b"N%d" % index) for index in instrument_ids))
-    events = []
-    for bid in range(4):
-        quotes = [make_quote(index, bid, bid + 1) for index in instrument_ids]
-        events.append(b"".join([*map(clear_end_flag, quotes[:-1]), quotes[-1]]))
-    is_done = threading.Event()
-
-    def publish_events():
-        while not is_done.is_set():
-            publisher.publish_joined(b"".join(events))
-
-    thread = threading.Thread(target=publish_events)
-    with open_subscriber(tmp_path, None, conflate=True) as subscriber:
-        thread.start()
+def test_change_batch_is_of_one_state_while_events_arrive(build_directory, tmp_path):
+    library_path = build_directory / "src/c_api/libfurlong_publisher.so"
+    command = [sys.executable, Path(__file__).with_name("whole_table_handler.py"), library_path, tmp_path]
+    options = {"directory": tmp_path, "max_age_ns": MAX_AGE_NS, "conflate": True}
+    with subprocess.Popen(command) as handler, furlong.Subscriber("python", **options) as subscriber:
         try:
             deadline, batch_count = time.monotonic() + TIMEOUT_SECONDS, 0
             while batch_count < 200:
                 assert time.monotonic() < deadline
                 batch = subscriber.read_changes(max_count=100_000)
-                bids = batch.changes["bid_price"][batch.changes["instrument"] > UNSUBSCRIBED_ID]
-                bids = bids[bids != furlong.NO_PRICE]  # A snapshot after a lap can fall inside an event.
+                # A snapshot after a lap can fall inside an event, whose rows are then masked.
+                bids = batch.changes["bid_price"][batch.changes["bid_price"] != furlong.NO_PRICE]
                 if bids.size and batch.is_fresh():
                     assert bids.min() == bids.max()
                     batch_count += 1
         finally:
-            is_done.set()
-            thread.join()
+            handler.terminate()
 
 
 @pytest.mark.parametrize("publisher", ["60s"], indirect=True)
