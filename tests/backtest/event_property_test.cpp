@@ -16,6 +16,7 @@ constexpr std::uint32_t kIdLimit = 64;
 constexpr std::int64_t kStepNs = 50 * kMicrosecondNs;
 constexpr std::uint64_t kSeedCount = 40;
 constexpr std::uint64_t kRecordingSeedCount = 12;
+constexpr std::uint64_t kRestartSeedCount = 4;
 
 // "SYMBOL bid" and "SYMBOL volume".
 using Values = std::map<std::string, std::int64_t>;
@@ -243,6 +244,36 @@ TEST_P(RecordedEventProperty, RecordingRangeAndExportsHaveTheLiveReadersStates) 
     }
     SCOPED_TRACE(fmt::format("seed={}", seed));
     check_backtest(stream.get_path(), feed.states, samples);
+  }
+}
+
+TEST_P(RecordedEventProperty, PartsOfARecorderThatRestartsInsideEventsAndTheirExportsHaveWholeEvents) {
+  for (std::uint64_t seed = 0; seed < kRestartSeedCount && !HasFailure(); ++seed) {
+    EventFeed feed(seed);
+    RecordedStream stream(1, GetParam(), 1000);
+    for (const std::vector<Update>& event : feed.events) {
+      for (const Update& update : event) {
+        stream.publish_update(make_publishable(update, feed.config));
+        const std::uint64_t choice = feed.random() % 32;
+        if (choice > 12) continue;
+        RecordedStream::get_clock_ns() += kStepNs;
+        stream.publish_heartbeat();
+        if (choice == 0) stream.finish_recording();
+        if (choice <= 1) stream.start_recorder(GetParam());
+        if (feed.random() % 4 != 0) stream.record_all();
+      }
+    }
+    stream.finish_recording();
+    std::vector<std::string> patterns{stream.get_path() + ".*"};
+    for (const auto& [part_number, path] : find_parts(stream.get_path())) patterns.push_back(path);
+    const TemporaryDirectory directory;
+    for (const std::string& pattern : patterns) {
+      SCOPED_TRACE(fmt::format("seed={} pattern={}", seed, pattern));
+      check_backtest(pattern, feed.states, {});
+      const std::string csv = export_csv(open_files(find_input_files(std::array{pattern}), {}));
+      SCOPED_TRACE("csv");
+      check_backtest(directory.write_file("csv", csv), feed.states, {});
+    }
   }
 }
 
