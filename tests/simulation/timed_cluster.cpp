@@ -77,10 +77,12 @@ void TimedCluster::generate_feed() {
        update_credit_ -= kSecondNs) {
     updates.push_back(make_update(update_count_++, options_.instrument_count, now_ns_));
   }
-  Host& host = *hosts_.front();
-  host.set_time(now_ns_);
-  if (!host.can_publish()) return;
-  host.publish(FeedBatch{kWallOriginNs, first_sequence, host.get_wall_time_ns(), host.read_time_ns(), updates});
+  for (const auto& host : hosts_) {
+    if (host->get_publisher() == nullptr) continue;
+    host->set_time(now_ns_);
+    if (host->can_publish())
+      host->publish(FeedBatch{kWallOriginNs, first_sequence, host->get_wall_time_ns(), host->read_time_ns(), updates});
+  }
 }
 
 void TimedCluster::send_packet(Packet packet) {

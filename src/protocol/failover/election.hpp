@@ -28,6 +28,7 @@ struct StreamHealth {
   // stream is timely.
   std::int64_t deficit_ns = 0;
   std::int64_t stale_ns = 0;                // The same for the part of each silence in which readers were stale.
+  std::int64_t outage_ns = 0;               // For this time it has advanced with a deficit, and no host has been fresh.
   std::int64_t tolerance_ns = 0;            // This standby could as well have a stall of this length itself.
   std::int64_t steady_ns = INT64_MAX;       // Since the end of the last silence of takeover_timeout or more.
   std::optional<std::int64_t> handover_ns;  // Its publisher has asked for a takeover that this standby can give.
@@ -65,6 +66,7 @@ struct Candidate {
 struct Backoff {
   std::uint32_t level = 0;
   std::int64_t elapsed_ns = 0;  // Since the last displacement.
+  std::int64_t active_ns = 0;   // For how long it had been active by then.
 };
 
 struct TakeoverPlan {

@@ -11,7 +11,7 @@ constexpr std::int64_t kMaxServerSilenceNs = 500 * kMillisecondNs;  // Longer th
 constexpr std::int64_t kDelayMarginNs = 2 * kMillisecondNs;         // The longest interval between a sender's batches.
 // A silence of max_age divided by this harms no reader, and slow forwarding hosts cause it with any publisher.
 constexpr std::int64_t kSilenceMarginDivisor = 16;
-// Of a witness probe from a standby that has seen no epoch advance since its start.
+// Of a witness probe from a standby that has seen no epoch advance since its start, or no other publisher.
 constexpr std::uint64_t kRestartedStandbyNonce = 1;
 
 }  // namespace
@@ -167,8 +167,10 @@ void StreamMonitor::measure_stalls(const StandbyStatus& own, std::int64_t now_ns
 // The standby's own delays count twice, so of two equal publishers neither accumulates a deficit.
 void StreamMonitor::measure_deficit(const StandbyStatus& own, std::int64_t elapsed_ns) noexcept {
   if (last_check_ns_ - inheritance_ns_ > DelayHistory::kDurationNs) inherited_delay_ns_ = 0;
-  health_.tolerance_ns =
-      std::min(2 * std::max(own_delays_.find_repeated_delay_ns(), inherited_delay_ns_), kMaxToleranceNs);
+  // The publisher of the epoch is not stalled if its successor runs.
+  const bool has_root_restarted = restarted_standbys_[receiver_.get_root().value_or(context_.host_index)];
+  const std::int64_t repeated_delay_ns = std::max(own_delays_.find_repeated_delay_ns(), inherited_delay_ns_);
+  health_.tolerance_ns = has_root_restarted ? 0 : std::min(2 * repeated_delay_ns, kMaxToleranceNs);
   // While its host is behind, it sees the stream advance only in statuses, and would serve readers no sooner.
   const bool counts_silence =
       witnesses_.any() && has_server() && !health_.is_ahead && compare_completeness(own) != Completeness::kLess;
@@ -182,6 +184,10 @@ void StreamMonitor::measure_deficit(const StandbyStatus& own, std::int64_t elaps
   const std::int64_t max_ns = 2 * get_deficit_limit_ns(context_.config, health_) + election_timeout_ns_;
   health_.deficit_ns =
       deficit_.add_sample(delay_ns, delay_ns > min_delay_ns, std::max(credit_ns, elapsed_ns / 8), max_ns);
+  // After a silence or a late feed, hosts need an election timeout to report that they are fresh again.
+  if (health_.is_feed_late || silence_.get_stall_ns() >= election_timeout_ns_)
+    settling_end_ns_ = last_check_ns_ + election_timeout_ns_;
+  health_.outage_ns = health_.deficit_ns != 0 && last_check_ns_ >= settling_end_ns_ ? service_.get_stall_ns() : 0;
   const std::int64_t stale_ns = std::max<std::int64_t>(silence_ns - std::max(max_age_ns, health_.tolerance_ns), 0);
   health_.stale_ns = stale_time_.add_sample(stale_ns, stale_ns != 0 && silence_ns > min_delay_ns,
                                             std::max(credit_ns, elapsed_ns / 128), max_ns);
@@ -209,7 +215,9 @@ void StreamMonitor::probe_witnesses(const StandbyStatus& own, std::int64_t now_n
     ++count;
     if (witness_index_ != context_.host_index) context_.send_message(witness_index_, Port::kWriter, probe);
   }
-  if (!is_silent || health_.has_advanced || election_timeout_ns_ == kMinElectionTimeoutNs) return;
+  // Hosts' reports of a stopped epoch can differ, and so look like an advance.
+  const bool has_heard_publisher = receiver_.get_root().value_or(context_.host_index) != context_.host_index;
+  if (!is_silent || (has_heard_publisher && health_.has_advanced)) return;
   probe.nonce = kRestartedStandbyNonce;
   for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
     if (host_index != context_.host_index && context_.config.hosts[host_index].is_publisher)

@@ -64,6 +64,7 @@ class StreamMonitor {
   DelaySum deficit_;
   DelaySum stale_time_;
   std::int64_t stall_end_ns_ = kNoTimeNs;
+  std::int64_t settling_end_ns_ = kNoTimeNs;  // No outage counts before it.
   std::int64_t last_check_ns_ = kNoTimeNs;
   // The stream has not carried a message or heartbeat that arrives after this time.
   std::int64_t min_uncarried_arrival_ns_ = INT64_MAX;

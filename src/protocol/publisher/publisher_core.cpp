@@ -481,7 +481,8 @@ void PublisherCore::poll_standby(std::int64_t now_ns) noexcept {
           rank_offset + earlier_count - (receiver_.get_root().value_or(UINT32_MAX) < context_.host_index ? 1 : 0), 0)};
   set_readiness(measure_readiness(status, health, candidate));
   if (readiness_ == StandbyReadiness::kStreamBehind && !can_continue) health.handover_ns.reset();  // Until a repair.
-  const TakeoverPlan plan = plan_takeover(config, health, candidate, {backoff_level_, now_ns - displacement_ns_});
+  const TakeoverPlan plan = plan_takeover(
+      config, health, candidate, {backoff_level_, now_ns - displacement_ns_, displacement_ns_ - activation_ns_});
   // Between the heartbeats of a quiet market, readiness shows that its feed has missed none.
   const bool has_feed = status.is_feed_live || (plan.reason == TakeoverReason::kHandover && is_ready() && can_continue);
   if (plan.delay_ns != 0 || !has_feed) return set_role(Role::kFollowing);
@@ -571,6 +572,7 @@ bool PublisherCore::try_take_over(std::int64_t now_ns, TakeoverReason reason) no
   const Completeness completeness = monitor_.compare_completeness(get_standby_status(now_ns));
   if (reason == TakeoverReason::kMoreComplete && completeness != Completeness::kMore) return false;
   takeover_reason_ = reason;
+  activation_ns_ = now_ns;
   start_epoch(now_ns, reason);
   return true;
 }

@@ -206,6 +206,7 @@ class PublisherCore final : private FeedSink {
   std::uint32_t backoff_level_ = 0;
   std::uint32_t previous_backoff_level_ = 0;  // Before the last displacement.
   std::int64_t displacement_ns_ = kNoTimeNs;
+  std::int64_t activation_ns_ = kNoTimeNs;  // Of its last takeover.
   IsolationMonitor isolation_{context_};
   LagMeter feed_lag_;
   LagMeter heartbeat_lag_;                          // Progress is the local time of the last message or heartbeat.
