@@ -1,34 +1,20 @@
-# Stated losses: an exchange between publishers, and its removal
-
-## The rule now
-
-`publish_feed_gap()` is one handler's loss: its publisher writes the gap at once, and never copies or continues a table from before it. And a loss of every handler is a `kFeedGap` update in a numbered message.
-Both are functions of one publisher's own calls, so no partition, crash or restart can lose one.
-
-The exchange below could not be made safe. A statement without a number is known to one process, so a partition or a crash can always hide it ([bug](bugs/unannounced-stated-loss.md)).
-
-| Option | Verdict |
-|---|---|
-| Hosts store the stated sequence, and refuse a table without it | More code in every host, and a standby that is cut off still has no effect |
-| Keep the name for unsequenced feeds only | No compiler or start-up check can tell which feed a later call will belong to |
-| Treat the call as a refused one | Built, and undone: two handlers that stated one loss 10 ms apart each copied the other's table, and the old price stayed fresh without any fault |
-| Another name for the local meaning | Built, and undone. It alone fails at compile time, but it also breaks every unsequenced caller, for whom nothing changes |
-| **The same name with the local meaning** | Chosen. The first such call of a sequenced feed with a standby logs a warning, and the start-up error that every linked handler of 0.3 gets names the change |
-
-The cost: a program of 0.3 that ignores both, and reports an upstream loss in one handler only, has that loss supplied by the other handler's earlier prices.
-
-It deleted the exchange, a bit of the feed mark and a 5 ms timer. The simulation's rule is again that a loss which every handler has stated is a feed gap, and its rule of completeness no longer trusts a publisher's own account.
-`LocalLoss.*` and `GapUpdate.*` replace the `StatedLoss` tests. The case of `LossWithSnapshot` under [Cost](#cost) remains, but only if both handlers state the loss.
-
-The rest describes the exchange.
+# Stated losses
 
 ## Problem
 
-[Rule 2](feed-rules.md#2-the-stream-is-a-function-of-the-numbered-messages) made `publish_feed_gap()` a loss of one publisher, which another may supply. Scripted clusters showed a fresh price from before the loss in three cases:
+`publish_feed_gap()` says that updates are missing although no jump shows it. Such a loss has no feed sequence, so another handler, or the same one after a rewind, has a table that looks complete and has the old prices.
+0.4.0 carried the loss in a probe between publishers, a bit of the feed mark, a flag and a guessed bound. Hosts checked none of them, and it vanished in [five ways](bugs/unannounced-stated-loss.md).
 
-- Only a standby calls it. In 0.3 every reader got a gap, so this changed silently.
-- A jump follows the call directly, and the publisher guessed that the two were one loss.
-- The handler restarts. It has forgotten its statement, and copies or rebuilds a table without the gap.
+## Rule
+
+A table names the last loss that it includes: a feed sequence, and a number that counts the losses at that sequence. The gap record carries it into `FeedCoverage`, where it sorts first, and `StateVersion::may_replace` refuses a lower one.
+So **no segment's loss decreases in a session and generation**, which the simulation asserts at every step.
+
+- A publisher adopts the loss from its own segment and from any status, also before it has entered that session. Once its feed has reached the sequence, its table gets a gap. A standby's table with a later gap needs none.
+- A publisher announces a loss that its segment lacks, every 5 ms. If the active one has not written the gap after an election timeout, the standby takes over.
+- A host that cannot enter an epoch because of its loss sends its status to the publishers.
+- Calls at one sequence are one loss unless a snapshot lies between them, so a standby announces a snapshot at that sequence too. The first call of a handler that is behind the stream repeats the known loss, as in a rewind.
+- A reader refuses a new segment with values from before a loss that it has had.
 
 ## Options
 
@@ -36,31 +22,31 @@ The rest describes the exchange.
 |---|---|
 | Delete the function | Safe, but the compiler cannot tell a sequenced use from an unsequenced one, so every caller breaks |
 | A statement starts a generation | The position can go back, and a handler that states an old loss while it rewinds resets the stream |
-| The standby takes over with its gap | It needs the election, and a standby that is behind must freeze its host's segment |
+| The standby always takes over with its gap | It needs the election, and a standby that is behind must freeze its host's segment |
 | The other publishers state the loss at their own position | Each statement is then later than the last, without end |
-| **Publishers exchange the highest stated sequence** | Chosen: one number that never decreases in a session |
-
-## Rule
-
-A publisher announces its stated sequence to the others before it writes the gap, and then every 5 ms. Each keeps the maximum. Once its feed has reached that sequence, its table has a feed gap there or later,
-and it neither copies nor continues a table without one. One bit of the feed mark says that the session has had a stated loss. A publisher without a stated sequence takes the last gap of a marked state as the bound:
-its own segment, or the status by which its election judges the stream.
-
-The bound was first announced too. Seed 3386 with `reported_losses` showed the cost: the last gap was that of a later snapshot, so a restart gave every reader another gap.
-
-Only the segment counted at first. With real processes and no partition, a standby that was down during the loss then rewound, was more complete, and took over within 25 ms, before it had installed the stream's table.
-The restarted active publisher had only a bound, and so announced nothing. The same happened after both publishers lost their segments. In a quiet market the bit was also cleared by the older mark of a stopped
-standby's server, which has the same sequence; merged marks now keep it.
+| Publishers exchange the highest sequence, and hosts keep one bit (0.4.0) | The bit was written a pass late, and the bound that stood in for the sequence kept restarted standbys unready |
+| Treat the call as a refused one | Built, and undone: two handlers that stated one loss 10 ms apart each copied the other's table |
+| The call concerns only its own handler (c74142a4) | Built, and undone. It fixed nothing, but withdrew the promise: a program of 0.4.0 got the other handler's old prices without any fault, and a warning |
+| Sequence and number in one word | It drops a sequence's top bits |
+| Every call is a new loss | A series of calls was a series of gaps (`FeedOrder.SeriesOfLossesWithoutAnUpdateIsOneGap`) |
+| **The loss is part of the order of states** | Chosen |
 
 ## Cost
 
-- A stated loss is never supplied by another handler, as in 0.3. A handler that knows which message it lost skips its sequence.
-- The ITCH example stated a loss only to load a later snapshot. Before the first message, `load_snapshot` now accepts that by itself.
-- A standby does not copy a table whose snapshot is exactly at the stated sequence, because that could precede the loss. It stays `state_incomplete`, so a takeover costs a gap
-  (`LossWithSnapshot.*`, expected to fail). Seed 3700288 with `reported_losses,handler_snapshots` is probably the same. `has_segment_stated_loss` could accept such a table if the loss is another publisher's.
-- [A loss that no other publisher hears of](bugs/unannounced-stated-loss.md) can still vanish.
+- The wire and segment formats are 7. A status has 16 bytes more, and a probe 32. The chunk's header first grew by 16 too, which failed two tests of narrow links by 3 and 6%; it now omits its second copy of the epoch.
+- A sole publisher without a table listens for 40 ms at its start.
+- A stated loss is never supplied by another handler. One that knows which message it lost skips its sequence.
+- A loss that a standby states while it rewinds gives the stream a gap, even if that has had a later one.
+
+## What no design can do
+
+No other host can know of a call from which no datagram leaves. If that publisher's host then dies, the loss is gone, and no reader on another host has had the gap.
+For the same reason, a call within a network delay of another handler's snapshot at the same sequence has no order with it. An update of the kind `kFeedGap` has neither limit, since every handler gets it.
+
+If every host of the publishers' site loses its segment, only readers and remote sites still know the loss, and neither can tell a publisher. They follow a table with a later gap, such as one from a snapshot.
+After a rewind they stay blind until `furlong reset-feed`.
 
 ## Tests
 
-Five `StatedLoss` tests failed before, for either handler. The simulation's rule was "a loss that every handler has stated is a feed gap", and is now that for any running handler. Its rule of completeness counts from the moment at which
-a publisher learned of a stated loss. A late standby need not supply a table while any publisher has a stated sequence; before, that ended with the process that stated it (seed 3256).
+`tests/simulation/stated_loss_test.cpp`. In the random simulation, a loss that any running handler has stated must be a feed gap. The rule of completeness takes from a publisher only the moment at which it learned of a loss,
+and fails if no handler has made that call. It no longer excuses a late standby after a loss.

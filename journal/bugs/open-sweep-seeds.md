@@ -69,4 +69,4 @@ Later sweeps, of which none had a wrong answer:
 | 109007542, 110014848 | P5 | Not traced | Open |
 | 83013166 | P4 | With 13 senders, a standby was about 300 ms behind its socket. It had no session at the reset, so it only adopted the generation, and then took earlier datagrams | Open |
 
-**Test.** Expected to fail: `Liveness/OpenSeeds.*`, with at least one case for each traced cause.
+**Test.** Expected to fail: `Liveness/OpenSeeds.*`, each seed by itself. Other changes have moved 83013166 and 109019942 to other paths, so their causes are open without a test.

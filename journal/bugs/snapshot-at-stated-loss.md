@@ -1,9 +1,11 @@
-# A standby does not copy a snapshot at the sequence of its own loss (open)
+# A standby does not copy a snapshot that follows a stated loss
 
-Both handlers call `publish_feed_gap()`, and only the active one loads a snapshot at that sequence. The standby stays `state_incomplete`, so its takeover costs a gap. No value is wrong.
+**Found by** the simulation, and an independent model-run test (the restart).
 
-**Cause.** A publisher never copies a table from before [its handler's loss](../stated-losses.md), and a snapshot at exactly that sequence could precede it.
+**Symptom.** After `publish_feed_gap()` and a snapshot at the same sequence, the other publisher stayed `state_incomplete`, so its takeover cost a gap. After a snapshot at any later sequence, so did a standby that restarted.
 
-**Workaround.** Load the snapshot in both handlers (`LocalLoss.WithSnapshotsAtTheSameSequenceLeavesBothPublishersReady`).
+**Cause.** A table did not say whether its snapshot followed the loss or preceded it, so none at exactly that sequence was copied. A restarted publisher took the stream's last gap as the loss's sequence.
 
-**Test.** Expected to fail: `LossWithSnapshot.AtTheSameSequenceLeavesTheStandbyReady`.
+**Fix.** [Each table names the last loss that it includes](../stated-losses.md), so the ordinary comparison of two tables decides.
+
+**Tests.** `LossWithSnapshot.AtTheSameSequenceLeavesTheStandbyReady`, `StatedLosses.LeaveAStandbyThatRestartsFromASnapshotReady`, `QuietLinkedHandlers.FailoverKeepsTheSnapshotAtAStatedLoss`.

@@ -1,15 +1,20 @@
-# A stated loss vanishes if no other publisher hears of it
+# A price from before a stated loss is fresh again
 
-**Symptom.** The active handler calls `publish_feed_gap()` while its datagrams do not reach the standby. The standby has the more complete table, takes over, and the price from before the loss is fresh again.
-That ends with the first announcement that arrives, and lasts if the handler's process has died. A standby's call has no effect at all until an announcement arrives.
+**Found by** the simulation (the first case), and an independent model-run test on the real programs (the others).
 
-**Cause.** Only publishers know [a stated sequence](../stated-losses.md). Hosts accept any table that is no earlier than theirs. Their statuses have one bit for the session, which a standby adopts. That fails in two cases:
-the gap reaches a host before the mark, and the standby takes over within 3 ms; or the standby knows of an earlier stated loss, and cannot tell the later one from a jump.
+| After `publish_feed_gap()` | Cause in 0.4.0 |
+|---|---|
+| The publisher's datagrams reach hosts but not the standby, and it crashes | Hosts accepted any table that was no earlier than theirs |
+| The only handler exits at once, and rewinds | The mark's bit was written a pass after the gap |
+| The only publisher's host reboots, and no other has a recovery server | It took over before the answers to its probes, and then ignored them |
+| A snapshot, and a second call at the same sequence | A loss was identified by its sequence alone |
+| A second loss while the standby is down | It could not tell the later loss from a jump |
 
-**Options.** A fix needs the stated sequence in the gap record and in the
-stream's position, and hosts that refuse a table without it. That would also tell a second loss at one sequence, after a snapshot there, from the first; a standby's such call now concerns only its own table.
-Nothing can report the loss of a handler that dies before any datagram leaves.
+c74142a4 made the call local to its handler. That left each of these as it was, and added the case without any fault.
 
-**Fix.** The call now [concerns only its own handler](../stated-losses.md#the-rule-now).
+**Fix.** [The loss is part of the order of states](../stated-losses.md), which has the options, the cost and the limits. A clean exit also writes the feed mark, which can have a conflict.
 
-**Tests.** `GapUpdate.OutlastsAPublisherThatReachesNoOther` and `GapUpdate.AfterAnEarlierOneReachesAStandbyThatWasCutOff` have the two cases, which were expected to fail.
+**Regression.** At first a reader whose host had lost the only segment with the loss refused every later state of the session: 4 of 1,500 seeds with `reported_losses`. A remote site had the same fault.
+Both now accept a table whose own gap is later.
+
+**Tests.** `UnannouncedLoss.*`, `StatedLossOfOne.*`, `StatedLosses.*`, and the simulation's invariant "the segment's stated loss decreased".

@@ -148,9 +148,8 @@ bool SegmentAttachment::may_follow(const StreamState& state) const noexcept {
   if (is_new_generation(state)) return true;
   const FeedPosition position = state.get_feed_position();
   // No publisher learns of a stated loss that only readers still know, but any later gap voids the same values.
-  const FeedCoverage& coverage = state.coverage;
-  const bool precedes_loss = state.get_version().lacks_loss_of(version_) &&
-                             coverage.complete_from + coverage.lacks_snapshot <= version_.stated_loss.sequence;
+  const bool precedes_loss =
+      state.get_version().lacks_loss_of(version_) && !state.coverage.has_gap_after(version_.stated_loss);
   return !is_earlier(position, version_.position) && !precedes_loss &&
          (!needs_later_origin(position.session_id, version_.position) || get_age_ns(state, replacement_ns_) < 0);
 }

@@ -97,6 +97,10 @@ struct FeedCoverage {
   // The last one that its feed gaps account for. A table with a lower one can have wrong values, so this sorts first.
   StatedLoss stated_loss{};
 
+  // True if the table has no value from before `loss`. A snapshot at exactly its sequence can precede it.
+  [[nodiscard]] bool has_gap_after(const StatedLoss& loss) const noexcept {
+    return complete_from + lacks_snapshot > loss.sequence;
+  }
   [[nodiscard]] bool has_snapshot_at_loss() const noexcept {
     return lacks_snapshot == 0 && complete_from != 0 && complete_from == stated_loss.sequence;
   }

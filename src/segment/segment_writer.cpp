@@ -86,7 +86,10 @@ void SegmentWriter::install(const StreamPosition& position, std::span<const Inst
   const std::uint64_t cursor = ring_writer_.get_cursor();
   const bool is_same_session = state_.is_in_session(position.feed_session_id, position.feed_generation);
   const FeedMark feed_mark = is_same_session ? state_.feed_mark : FeedMark{};
+  const StatedLoss stated_loss = is_same_session ? state_.coverage.stated_loss : StatedLoss{};
   state_ = {position, cursor, cursor, clock_bound, flags, epoch_start, cursor, 0, feed_mark};
+  if (position.coverage.has_gap_after(stated_loss))
+    state_.coverage.stated_loss = std::max(position.coverage.stated_loss, stated_loss);
   state_.install_partial_count = position.get_feed_position().partial_update_count;
   directory_.truncate(instruments.size());
   if (!has_same_symbols) mark_symbol_change();

@@ -293,13 +293,13 @@ TEST_F(UnannouncedLoss, OfAStandbyThatReachesOnlyPlainHostsIsAFeedGap) {
   expect_lasting_gap();
 }
 
-// The parameter is whether the publisher's host loses its segment.
 class StatedLossOfOne : public ScriptedClusterFixture, public testing::WithParamInterface<bool> {
  protected:
   StatedLossOfOne() : ScriptedClusterFixture(1) {}
 };
-INSTANTIATE_TEST_SUITE_P(EitherSegment, StatedLossOfOne, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(EitherCase, StatedLossOfOne, testing::Bool());
 
+// The parameter is whether the publisher's host loses its segment.
 TEST_P(StatedLossOfOne, OutlastsARestartAndARewind) {
   send_heartbeats_for(100 * kMillisecondNs);
   const std::vector opening = make_opening(100);
@@ -334,6 +334,47 @@ TEST_F(StatedLossOfOne, ReachesAPublisherThatStartedWithoutAnyContact) {
   for (int count = 0; count < 1000; ++count, send_heartbeats_for(kMillisecondNs))
     ASSERT_EQ(get_fresh_bid(), 0) << "count=" << count;
   EXPECT_EQ(subscriber_->get_status(), Status::kLive);
+}
+
+// As at a remote site, the host reaches a recovery server but no publisher.
+TEST_F(StatedLossOfOne, ThatOnlyAHostKnowsAdmitsATableWithALaterGap) {
+  send_heartbeats_for(100 * kMillisecondNs);
+  send_message(make_opening(100));
+  hosts_[kPrimary]->report_feed_loss();
+  send_updates_for(100 * kMillisecondNs, kOtherQuote);
+  hosts_[kPrimary]->crash_writer(now_ns_);
+  hosts_[kPrimary]->wipe_segment();
+  network_.impair({kNeverNs, 1U << 1U, 1U << kPrimary, 1U << static_cast<unsigned>(Port::kWriter), 100});
+  while (!hosts_[kPrimary]->can_publish()) run_for(kStepNs);
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  send_updates_for(500 * kMillisecondNs, kOtherQuote);
+  ASSERT_EQ(hosts_[kPrimary]->get_position().coverage.stated_loss, StatedLoss{});
+  EXPECT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(hosts_.back()->get_position().coverage.stated_loss, (StatedLoss{2, 1}));
+}
+
+// The parameter is whether the handler starts from a snapshot, and not by a rewind.
+TEST_P(StatedLossOfOne, ThatOnlyAReaderKnowsAdmitsNoEarlierPrice) {
+  send_heartbeats_for(100 * kMillisecondNs);
+  const std::vector opening = make_opening(100);
+  const FeedMessage message{kWallOriginNs, 1, kWallOriginNs + now_ns_, 0, opening};
+  send_message(opening);
+  hosts_[kPrimary]->report_feed_loss();
+  send_heartbeats_for(300 * kMillisecondNs);
+  for (const auto& host : hosts_) {
+    host->crash_writer(now_ns_ + 200 * kMillisecondNs);
+    host->crash_server(now_ns_ + 200 * kMillisecondNs);
+    host->wipe_segment();
+  }
+  while (!hosts_[kPrimary]->can_publish()) run_for(kStepNs);
+  if (GetParam()) {
+    ++next_sequence_;
+    ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  } else {
+    publish_to_hosts(message);
+  }
+  send_updates_for(kSecondNs, kOtherQuote);
+  EXPECT_EQ(get_fresh_bid(), GetParam() ? 101 : 0);
 }
 
 class StatedLossOfThree : public ScriptedClusterFixture {

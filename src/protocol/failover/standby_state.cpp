@@ -88,9 +88,7 @@ void StandbyState::apply_gap(std::uint64_t next_sequence, const StatedLoss& stat
 }
 
 bool StandbyState::try_include_loss(const StatedLoss& stated_loss) noexcept {
-  // A snapshot at exactly that sequence can precede the loss.
-  const FeedCoverage& coverage = get_table_coverage();
-  if (coverage.complete_from + coverage.lacks_snapshot <= stated_loss.sequence) return false;
+  if (!get_table_coverage().has_gap_after(stated_loss)) return false;
   table_.include_stated_loss(stated_loss);
   return true;
 }

@@ -11,6 +11,12 @@ constexpr std::int64_t kQueryIntervalNs = 2 * kMillisecondNs;
 // the epoch has no follower.
 constexpr std::int64_t kIncompleteTableDelayFactor = 3;
 
+// The reports of a remote site reach no publisher. A table with a later gap includes the stated loss without naming it.
+bool may_replace_segment(StateVersion version, const FeedCoverage& coverage, const StreamState& segment) noexcept {
+  if (coverage.has_gap_after(segment.coverage.stated_loss)) version.stated_loss = segment.coverage.stated_loss;
+  return version.may_replace(segment.get_version());
+}
+
 }  // namespace
 
 EpochTransition::EpochTransition(const HostContext& context, SegmentWriter& writer,
@@ -122,7 +128,7 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, const ClockBoun
     return false;
   }
   const FeedPosition& position = status.feed_position;
-  if (!get_version(status).may_replace(state.get_version()) ||
+  if (!may_replace_segment(get_version(status), status.coverage, state) ||
       (state.is_in_session(position.session_id, status.feed_generation) &&
        status.feed_mark.is_of_earlier_run(position.next_sequence, state.feed_mark))) {
     return false;
@@ -134,7 +140,7 @@ bool EpochTransition::plan_snapshot(const StatusMessage& status, const ClockBoun
 }
 
 bool EpochTransition::accept_snapshot(const StreamPosition& position) noexcept {
-  if (position.get_version().may_replace(writer_.get_state().get_version())) return true;
+  if (may_replace_segment(position.get_version(), position.coverage, writer_.get_state())) return true;
   minimum_snapshot_sequence_ = std::max(minimum_snapshot_sequence_, position.next_sequence + 1);
   return false;
 }
