@@ -12,4 +12,4 @@ A feed gap as each export's first row lost: it gives every backtest of one file 
 
 **Cost.** None. Existing exports have no mark, and [no inference can replace it](../csv-exports.md).
 
-**Test.** `CsvIntegrity.RangesUnderOneHeaderAreRefusedAlsoWithoutTheirLastColumns`.
+**Test.** `CsvIntegrity.RangesUnderOneHeaderAreRefusedAlsoWithoutTheirLastColumns`. `CsvIntegrity.RangesOfRelease04UnderOneHeaderAreRefused` is an expected failure.

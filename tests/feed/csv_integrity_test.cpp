@@ -1,6 +1,7 @@
 #include "feed/dbn_builder.hpp"
 #include "feed/files/csv_file.hpp"
 #include "feed/recorded_stream.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -56,6 +57,15 @@ TEST_F(CsvIntegrity, RangesUnderOneHeaderAreRefusedAlsoWithoutTheirLastColumns) 
                           directory_.write_file("second", remove_last_columns(second))};
   EXPECT_THAT([&] { decode_paths(paths); }, throws_error("cannot be merged or appended"));
   EXPECT_EQ(compute_state(decode_paths({paths[1]}).updates).at("B").quote.bid_price, 5 * kPriceScale);
+}
+
+TEST_F(CsvIntegrity, RangesOfRelease04UnderOneHeaderAreRefused) {
+  const std::string rows = "1,A,quote,1,,,,,,\n3,A,quote,3,,,,,,\n5,A,quote,5,,,,,,\n9,A,quote,9,,,,,,\n";
+  std::string second = cut_range(rows, 8);
+  second.erase(second.find(kCsvStartPayload), kCsvStartPayload.size());
+  const std::string joined = cut_range(rows, 2, 4) + second.substr(second.find('\n') + 1);
+  test_support::expect_failure("joined-csv-exports",
+                               [&] { EXPECT_THAT([&] { decode_bytes(joined); }, throws_error("cannot be merged")); });
 }
 
 TEST_F(CsvIntegrity, MergeKeepsTheInvalidFieldsOfADefinition) {
