@@ -53,6 +53,7 @@ void Network::transmit(std::uint32_t source_index, Packet packet) {
   for (const Impairment& impairment : impairments_) {
     if (source_index == packet.host_index || !has_bit(impairment.source_mask, source_index) ||
         !has_bit(impairment.destination_mask, packet.host_index) ||
+        std::min(packet.datagram_size, packet.bytes->size()) < impairment.min_size ||
         !has_bit(impairment.live_path_mask, packet.live_path_index) ||
         !has_bit(impairment.port_mask, static_cast<std::uint32_t>(packet.port))) {
       continue;

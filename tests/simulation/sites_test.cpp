@@ -201,6 +201,58 @@ TEST(DegradedLinkSource, LossyRemoteGatewayIsReplaced) {
   test_support::expect_failure("degraded-link-source", [&] { EXPECT_EQ(count, 0U); });
 }
 
+TEST(DegradedLinkSource, RemoteGatewayThatCannotSendIsReplaced) {
+  ClusterConfig config = make_config({});
+  config.hosts[kHomeGateway + 2].is_gateway = config.hosts[kHomeGateway + 2].is_recovery = true;
+  TwoSites sites(config, 1);
+  const std::uint64_t snapshot_count = sites.count_remote_snapshots();
+  sites.world.network.impair({kMaxTimeNs, 1U << kRemoteGateway, kHomeMask, Impairment::kAll, 100});
+  sites.world.run_for(700 * kMillisecondNs);
+  EXPECT_TRUE(sites.are_remote_hosts_live());
+  EXPECT_EQ(sites.count_remote_snapshots(), snapshot_count);
+}
+
+TEST(DegradedLinkSource, IsReplacedIfItRefusesAHoleThatAnotherHas) {
+  TwoSites sites({});
+  const std::uint64_t snapshot_count = sites.count_remote_snapshots();
+  sites.world.hosts[kHomeGateway]->crash_writer(sites.world.now_ns + 40 * kMillisecondNs);
+  sites.world.hosts[kHomeGateway]->wipe_segment();
+  sites.world.run_for(kSecondNs);
+  EXPECT_TRUE(sites.world.find_settled_epoch());
+  EXPECT_EQ(sites.count_remote_snapshots(), snapshot_count);
+}
+
+TEST(DegradedLinkSource, IsReplacedIfItsPathDropsTheChunksOfASnapshot) {
+  TwoSites sites({});
+  sites.world.network.impair({.end_ns = kMaxTimeNs,
+                              .source_mask = 1U << kHomeGateway,
+                              .destination_mask = ~kHomeMask,
+                              .loss_percent = 100,
+                              .min_size = 500});
+  for (std::uint32_t index = kRemoteGateway; index < kHostCount; ++index) {
+    sites.crash_host(index, 100 * kMillisecondNs);
+    sites.world.hosts[index]->wipe_segment();
+  }
+  sites.world.run_for(1500 * kMillisecondNs);
+  EXPECT_TRUE(sites.are_remote_hosts_live());
+}
+
+TEST(SplitHomeSite, RemoteSiteFollowsOnePartUntilItsPublisherStops) {
+  constexpr std::uint32_t kStandbyPart = 1U << 1U | 1U << (kHomeGateway + 1);
+  TwoSites sites({});
+  World& world = sites.world;
+  world.network.impair({kMaxTimeNs, kStandbyPart, kHomeMask & ~kStandbyPart, Impairment::kAll, 100});
+  world.network.impair({kMaxTimeNs, kHomeMask & ~kStandbyPart, kStandbyPart, Impairment::kAll, 100});
+  world.run_for(1500 * kMillisecondNs);
+  const std::array epochs{world.hosts[0]->get_active_epoch(), world.hosts[1]->get_active_epoch()};
+  ASSERT_GT(epochs[1], epochs[0]);
+  world.run_for(kSecondNs);
+  EXPECT_EQ(epochs, (std::array{world.hosts[0]->get_active_epoch(), world.hosts[1]->get_active_epoch()}));
+  sites.crash_host(1, 100 * kSecondNs);
+  world.run_for(kSecondNs);
+  EXPECT_TRUE(sites.are_remote_hosts_live());
+}
+
 TEST(Sites, RestartedRemoteGatewayResumesWithoutASnapshot) {
   TwoSites sites({});
   const std::uint64_t snapshot_count = sites.get_count(kRemoteGateway, Counter::kSnapshotsInstalled);
@@ -231,6 +283,23 @@ TEST(Sites, PartitionCrossesTheLinkOnlyWhileARemoteHostTakesIt) {
   sites.world.run_for(3800 * kMillisecondNs);
   EXPECT_EQ(sites.count_link_copies(), 0U);
   EXPECT_LT(sites.wait_until_settled(), kSecondNs);
+}
+
+TEST(Sites, HostDoesNotStartFromTheOldTableOfAPartitionThatItsSiteHasNotTaken) {
+  ClusterConfig config = make_config({});
+  config.partition_rule = PartitionRule(2);
+  for (std::uint32_t index = kRemoteHost; index < kHostCount; ++index) config.hosts[index].is_on_demand = true;
+  TwoSites sites(config, 1);
+  for (std::uint32_t index = kRemoteHost; index < kHostCount; ++index) {
+    sites.crash_host(index, index == kRemoteHost ? 5 * kSecondNs : 100 * kSecondNs);
+    sites.world.hosts[index]->wipe_segment();
+  }
+  sites.world.run_for(4900 * kMillisecondNs);
+  const std::uint64_t snapshot_count = sites.count_remote_snapshots();
+  const std::uint64_t sequence = sites.world.hosts[0]->get_position().next_sequence;
+  for (int step = 0; step < 4000 && sites.count_remote_snapshots() == snapshot_count; ++step) sites.world.step();
+  ASSERT_GT(sites.count_remote_snapshots(), snapshot_count);
+  EXPECT_GT(sites.world.hosts[kRemoteHost]->get_position().next_sequence, sequence);
 }
 
 class RandomSiteFaults : public testing::TestWithParam<std::uint64_t> {};

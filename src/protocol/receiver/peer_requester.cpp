@@ -14,6 +14,8 @@ constexpr std::size_t kMaxOutstandingCount = 64;
 constexpr std::size_t kLinkWindowFactor = 8;
 // From one datagram, the window would take ten round trips to hold a snapshot.
 constexpr std::uint64_t kMinLinkWindowSize = 8 * kBlockSize;
+// The LinkSelector sees a refusal too, and its new source is in the host list after this time.
+constexpr std::int64_t kLinkSourceChangeNs = 5 * kMillisecondNs;
 constexpr std::uint32_t kMaxRequestsPerPoll = 8;
 // Holes that appear within half a round trip of a request, but at most this time, share the next one.
 constexpr std::int64_t kMaxRequestIntervalNs = 100 * kMicrosecondNs;
@@ -86,17 +88,22 @@ void PeerRequester::measure_round_trip(const Request& request, std::int64_t now_
   round_trip_deviation_ns_ += (std::abs(error_ns) - round_trip_deviation_ns_) / 4;
 }
 
+void PeerRequester::end_probing(std::uint32_t host_index) noexcept {
+  is_probing_ = false;
+  silent_timeout_ns_ = kMaxTimeNs;
+  sources_.set_needs_probe(host_index, false);
+}
+
 void PeerRequester::on_items(std::uint32_t host_index, const Range& items, bool is_new, std::int64_t now_ns) noexcept {
   if (!is_new || !last_progress_ns_) return;
   // The answer to a probe is no service, since its path may drop every larger datagram.
   const bool is_probe_answer = items.get_size() == 1 && (is_probing_ || sources_.needs_probe(host_index));
   if (is_probe_answer) {
-    is_probing_ = false;
-    sources_.set_needs_probe(host_index, false);
+    end_probing(host_index);
   } else {
     last_progress_ns_ = now_ns;
+    silent_timeout_ns_ = kMaxTimeNs;
   }
-  silent_timeout_ns_ = kMaxTimeNs;
   bool follows_supplied = false;
   for (Request& request : requests_) {
     const Range supplied = request.range.intersect(items);
@@ -147,11 +154,13 @@ void PeerRequester::on_status(std::uint32_t host_index, const StatusMessage& sta
   const bool is_refusal =
       status.reason == StatusReason::kRepairUnavailable && status.header.epoch == epoch_ && is_repair_;
   if (is_refusal) sources_.on_refusal(host_index, status.unavailable_sequence);
+  if (is_refusal && context_.config.is_link()) next_source_ns_ = now_ns + kLinkSourceChangeNs;
   for (Request& request : requests_) {
     if (request.host_index != host_index) continue;
     if ((status.reason == StatusReason::kUnverified && status.cookie != request.cookie) ||
         (is_refusal && request.range.begin <= status.unavailable_sequence)) {
       if (is_refusal) alternate_source(request, request.range);
+      end_probing(host_index);  // The earlier requests have had the same answer.
       request.range.end = request.range.begin;
       request.state = State::kEnded;
     }

@@ -43,7 +43,7 @@ class PeerRequester final : public Requester {
   void poll(Transfer& transfer, std::int64_t now_ns) noexcept override;
 
   [[nodiscard]] bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept override {
-    return sources_.is_unavailable(get_need(sequence), sequence == first_item_ ? now_ns - first_item_ns_ : 0, now_ns);
+    return now_ns >= next_source_ns_ && sources_.is_unavailable(get_need(sequence), sequence == first_item_ ? now_ns - first_item_ns_ : 0, now_ns);
   }
   [[nodiscard]] bool is_paced() const noexcept override { return window_.is_limited(); }
 
@@ -74,6 +74,7 @@ class PeerRequester final : public Requester {
   [[nodiscard]] std::int64_t get_timeout_ns(std::uint64_t size, std::int64_t now_ns) const noexcept;
   [[nodiscard]] bool is_queued() const noexcept;
   void measure_round_trip(const Request& request, std::int64_t now_ns) noexcept;
+  void end_probing(std::uint32_t host_index) noexcept;
   void on_pending(Request& request, const StatusMessage& status, std::int64_t now_ns) noexcept;
   // Changes between a peer and an upstream server for the next request of `range`.
   void alternate_source(const Request& request, const Range& range) noexcept;
@@ -111,6 +112,7 @@ class PeerRequester final : public Requester {
   bool is_probing_ = false;                       // A request from after silent_timeout_ns_ has timed out too.
   bool is_searching_ = false;                     // This transfer has been without progress for too long.
   std::int64_t next_request_ns_ = kNoTimeNs;
+  std::int64_t next_source_ns_ = kNoTimeNs;  // Until then, a refusal may bring the link another source.
   bool has_live_loss_ = false;  // Since the last poll.
 };
 

@@ -14,6 +14,8 @@ constexpr std::int64_t kPendingPollIntervalNs = 100 * kMicrosecondNs;
 constexpr std::size_t kMaxWaitingCount = 512;
 // An idle peer server only looks for a new segment.
 constexpr std::int64_t kPeerPollIntervalNs = 100 * kMillisecondNs;
+// A remote gateway has caught up over the link after this time.
+constexpr std::int64_t kMaxCatchUpNs = kSecondNs;
 
 // A publisher host's server serves every other host, and the other servers serve the plain hosts.
 bool has_spinning_client(const HostContext& context) noexcept {
@@ -126,7 +128,7 @@ bool RecoveryServer::try_serve_request(std::uint32_t host_index, const RequestMe
   if (!segment_.view || !segment_.head || segment_.head->epoch != request.header.epoch) return false;
   const StreamState& head = *segment_.head;
   if (request.header.type == MessageType::kSnapshotRequest) {
-    if (head.next_sequence < request.minimum_sequence) return false;
+    if (head.next_sequence < request.minimum_sequence || check_catch_up(head, now_ns)) return false;
     snapshots_.on_request(head, host_index, request, now_ns);
   } else {
     if (context_.config.transport == TransportKind::kUnicast && head.next_sequence <= request.ranges[0].begin)
@@ -134,6 +136,16 @@ bool RecoveryServer::try_serve_request(std::uint32_t host_index, const RequestMe
     repairs_.on_request(*segment_.view, head, host_index, request, now_ns);
   }
   return true;
+}
+
+// A remote gateway keeps the table of a partition that its site does not take, and resumes it when a host joins. That
+// host would be stale with the old table, and then have a gap. The wait ends, since the stream itself may be silent.
+bool RecoveryServer::check_catch_up(const StreamState& head, std::int64_t now_ns) noexcept {
+  const ClusterConfig& config = context_.config;
+  if (!config.is_relayed || config.is_link() || !config.is_partition()) return false;
+  if (now_ns - (head.origin_time_ns + head.clock_bound.offset_ns) <= std::max(config.max_age_ns, kMaxCatchUpNs)) return false;
+  if (now_ns - std::exchange(old_table_request_ns_, now_ns) > kMaxCatchUpNs) catch_up_end_ns_ = now_ns + kMaxCatchUpNs;
+  return now_ns < catch_up_end_ns_;
 }
 
 bool RecoveryServer::poll(std::int64_t now_ns) {

@@ -46,6 +46,8 @@ class RecoveryServer {
   void on_request(const Message& message, std::int64_t now_ns) noexcept;
   // False if the segment has not reached the request. With multicast, a repair then waits in the scheduler instead.
   bool try_serve_request(std::uint32_t host_index, const RequestMessage& request, std::int64_t now_ns) noexcept;
+  // Whether a snapshot should wait until this host has caught up.
+  [[nodiscard]] bool check_catch_up(const StreamState& head, std::int64_t now_ns) noexcept;
 
   HostContext context_;
   SegmentProvider& provider_;
@@ -56,6 +58,8 @@ class RecoveryServer {
   RepairService repairs_;
   SnapshotService snapshots_;
   std::vector<WaitingRequest> waiting_requests_;  // It never exceeds its initial capacity.
+  std::int64_t old_table_request_ns_ = kNoTimeNs;  // The last one.
+  std::int64_t catch_up_end_ns_ = kNoTimeNs;
   bool should_spin_ = false;
   std::optional<std::uint64_t> host_list_version_;
 
