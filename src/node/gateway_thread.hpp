@@ -20,7 +20,7 @@ class GatewayThread {
   // These two are for the writing thread.
   [[nodiscard]] LoopContext get_loop_context() noexcept;
   void follow_reported_epoch() noexcept {
-    if (const std::optional<Epoch> epoch = state_.take_epoch()) receiver_.follow(*epoch);
+    if (const std::optional<HighestKnown> highest = state_.take_report()) receiver_.relay_report(*highest);
   }
   // On the monitor's thread.
   void follow_interfaces() noexcept;

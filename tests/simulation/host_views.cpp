@@ -102,7 +102,7 @@ void HostViews::step_gateway() {
   constexpr int kMaxPassCount = 8;
   if (!gateway_) return;
   for (int count = 0; count < kMaxPassCount && gateway_->poll();) ++count;
-  if (const std::optional<Epoch> epoch = gateway_state_->take_epoch()) receiver_->follow(*epoch);
+  if (const std::optional<HighestKnown> highest = gateway_state_->take_report()) receiver_->relay_report(*highest);
 }
 
 }  // namespace furlong::simulation

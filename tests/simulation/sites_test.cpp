@@ -41,7 +41,7 @@ ClusterConfig make_config(const SiteOptions& options) {
 class TwoSites {
  public:
   explicit TwoSites(const SiteOptions& options) : TwoSites(make_config(options), options.seed) {}
-  TwoSites(ClusterConfig config, std::uint64_t seed) : world(Random(seed), std::move(config), false) {
+  TwoSites(ClusterConfig config, std::uint64_t seed, bool allows_feed_gaps = false) : world(Random(seed), std::move(config), allows_feed_gaps) {
     impair_link({.end_ns = kMaxTimeNs, .delay_ns = kLinkDelayNs});
     world.network.on_delivery = [this](const Packet& packet) {
       const std::uint32_t source_index = packet.source.address - world.config.hosts[0].address;
@@ -252,6 +252,27 @@ TEST(SplitHomeSite, RemoteSiteFollowsOnePartUntilItsPublisherStops) {
   world.run_for(kSecondNs);
   EXPECT_TRUE(sites.are_remote_hosts_live());
 }
+
+// The first host that keeps its segment.
+using RestartedHomeSite = testing::TestWithParam<std::uint32_t>;
+
+TEST_P(RestartedHomeSite, LearnsTheGenerationOfTheRemoteSite) {
+  TwoSites sites(make_config({}), 1, true);
+  World& world = sites.world;
+  world.hosts[0]->reset_feed();
+  world.run_for(kSecondNs);
+  const std::uint64_t generation = world.hosts[kRemoteHost]->get_position().feed_generation;
+  ASSERT_NE(generation, 0U);
+  for (std::uint32_t index = 0; index < GetParam(); ++index) {
+    sites.crash_host(index, 300 * kMillisecondNs);
+    world.hosts[index]->wipe_segment();
+  }
+  world.run_for(2 * kSecondNs);
+  EXPECT_GE(world.hosts[0]->get_position().feed_generation, generation);
+  EXPECT_TRUE(sites.are_remote_hosts_live());
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, RestartedHomeSite, testing::Values(kRemoteGateway, kRemoteHost));
 
 TEST(Sites, RestartedRemoteGatewayResumesWithoutASnapshot) {
   TwoSites sites({});

@@ -105,6 +105,7 @@ void ClockProber::probe_all(const Epoch& epoch, std::int64_t now_ns) noexcept {
 void ClockProber::send_probe(std::uint32_t host_index, Port port, const Epoch& epoch, std::int64_t now_ns) noexcept {
   ProbeMessage probe{.nonce = get_nonce(), .send_time_ns = now_ns};
   probe.header.epoch = epoch;
+  probe.feed_generation = reported_generation_;
   context_.send_message(host_index, port, probe);
   if (port != Port::kRecovery) return;
   servers_.on_probe_sent(host_index, now_ns);

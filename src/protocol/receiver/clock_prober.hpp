@@ -24,6 +24,9 @@ class ClockProber {
   // Probes often for a while, because a first sample is rarely a tight one.
   void accelerate() noexcept;
 
+  // Each probe then names it, so the servers tell the publishers.
+  void report_generation(std::uint64_t generation) noexcept { reported_generation_ = generation; }
+
   // needs_bound: readers are waiting for a bound, so ask every server if there is none.
   // origin_time_ns is the newest that they have, on the publisher's clock.
   void poll(const Epoch& epoch, bool needs_bound, std::int64_t origin_time_ns, std::int64_t now_ns) noexcept;
@@ -45,6 +48,7 @@ class ClockProber {
   HostContext context_;
   ServerDirectory& servers_;
   ClockEstimator estimator_;
+  std::uint64_t reported_generation_ = 0;
   std::uint64_t reset_count_ = 0;
   std::uint64_t probe_count_ = 0;
   std::int64_t interval_ns_ = kMillisecondNs;

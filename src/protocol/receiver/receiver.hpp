@@ -18,6 +18,7 @@
 #include "protocol/receiver/snapshot_assembler.hpp"
 #include "protocol/relay/shard_receiver.hpp"
 #include "protocol/sites/backlog_age.hpp"
+#include "protocol/status_message.hpp"
 #include "segment/segment_writer.hpp"
 
 namespace furlong {
@@ -68,6 +69,11 @@ class Receiver {
 
   // Leaves the current epoch for a higher one, or just fences the lower ones out until that one shows itself.
   void follow(const Epoch& epoch) noexcept;
+  // On a gateway, for the hosts behind it.
+  void relay_report(const HighestKnown& highest) noexcept {
+    follow(highest.epoch);
+    prober_.report_generation(highest.generation);
+  }
 
   [[nodiscard]] const Epoch& get_epoch() const noexcept { return epoch_; }
   // Whether the segment continues the followed epoch, as opposed to waiting to enter it.

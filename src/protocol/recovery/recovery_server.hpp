@@ -26,7 +26,7 @@ class RecoveryServer {
   // After a poll that returned false: when to poll again, unless a datagram arrives first.
   [[nodiscard]] std::int64_t get_next_poll_ns() const noexcept { return next_poll_ns_; }
   // Of its segment and of any host that has contacted it.
-  [[nodiscard]] const Epoch& get_highest_epoch() const noexcept { return segment_.highest.epoch; }
+  [[nodiscard]] const HighestKnown& get_highest() const noexcept { return segment_.highest; }
   // Whether its thread should poll without blocking. A wake-up takes longer than the rest of a repair.
   [[nodiscard]] bool should_spin() const noexcept { return should_spin_; }
 

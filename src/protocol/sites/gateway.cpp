@@ -44,11 +44,12 @@ class Gateway::SiteSource {
     listed_ = select_hosts(listed, HostView::kSite, host_);
     has_new_hosts_ = true;
   }
-  // The site's servers announce the highest epoch that their hosts follow.
+  // The site's servers announce the highest epoch and generation of their hosts.
   void on_datagrams(const DatagramBatch& batch, const Endpoint& source, std::int64_t /*now_ns*/) noexcept {
     decoder_.visit_messages(batch, source, [&](const Message& message) {
-      if (message.type == MessageType::kStatus)
-        highest_epoch_ = std::max(highest_epoch_, message.read<StatusMessage>().highest_epoch);
+      if (message.type != MessageType::kStatus) return;
+      const auto status = message.read<StatusMessage>();
+      highest_ = {std::max(highest_.epoch, status.highest_epoch), std::max(highest_.generation, status.highest_generation)};
     });
   }
 
@@ -72,7 +73,7 @@ class Gateway::SiteSource {
 
   [[nodiscard]] bool is_sending() const noexcept { return sender_.is_active(); }
   [[nodiscard]] bool is_stream_needed() const noexcept { return is_stream_needed_; }
-  [[nodiscard]] const Epoch& get_highest_epoch() const noexcept { return highest_epoch_; }
+  [[nodiscard]] const HighestKnown& get_highest() const noexcept { return highest_; }
 
  private:
   void set_members(std::vector<Member> members) noexcept {
@@ -95,7 +96,7 @@ class Gateway::SiteSource {
   MemberClient client_;
   LoopContext control_;
   std::int64_t next_control_ns_ = kNoTimeNs;
-  Epoch highest_epoch_;
+  HighestKnown highest_;
 };
 
 Gateway::Gateway(const ClusterConfig& cluster, const HostConfig& host, const Environment& environment)
@@ -125,10 +126,10 @@ void Gateway::set_listed_hosts(const ListedHosts& listed) {
 
 bool Gateway::is_sending() const noexcept { return link_sender_.is_active() || (site_ && site_->is_sending()); }
 
-void Gateway::report_epoch(const Epoch& epoch) noexcept {
-  if (epoch <= reported_epoch_) return;
-  reported_epoch_ = epoch;
-  environment_.state.report_epoch(epoch);
+void Gateway::report_highest(const HighestKnown& highest) noexcept {
+  if (highest.epoch <= reported_.epoch && highest.generation <= reported_.generation) return;
+  reported_ = {std::max(reported_.epoch, highest.epoch), std::max(reported_.generation, highest.generation)};
+  environment_.state.report_highest(reported_);
 }
 
 bool Gateway::poll() {
@@ -139,7 +140,7 @@ bool Gateway::poll() {
   if (site_) {
     has_work = site_->poll(is_active, now_ns);
     state.is_stream_needed.store(site_->is_stream_needed(), std::memory_order_relaxed);
-    report_epoch(site_->get_highest_epoch());
+    report_highest(site_->get_highest());
   }
   if (!is_active) {
     link_sender_.stop();
@@ -149,7 +150,7 @@ bool Gateway::poll() {
   }
   has_work = sender_loop_.poll() || has_work;
   has_work = server_loop_.poll() || has_work;
-  report_epoch(link_server_.get_highest_epoch());
+  report_highest(link_server_.get_highest());
 
   const Counters& link = *link_counters_;
   environment_.counters[Counter::kLinkLiveBytes].set(link[Counter::kLiveBytesSent].get());

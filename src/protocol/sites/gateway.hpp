@@ -49,7 +49,7 @@ class Gateway {
   class OwnSegment;
   class SiteSource;
 
-  void report_epoch(const Epoch& epoch) noexcept;
+  void report_highest(const HighestKnown& highest) noexcept;
 
   HostConfig host_;
   Environment environment_;
@@ -62,7 +62,7 @@ class Gateway {
   RecoveryServer link_server_;
   RecoveryLoop server_loop_;
   std::unique_ptr<SiteSource> site_;  // Null on the publishers' site.
-  Epoch reported_epoch_;
+  HighestKnown reported_;
 };
 
 }  // namespace furlong

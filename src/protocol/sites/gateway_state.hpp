@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "core/no_time.hpp"
-#include "furlong/update.hpp"
+#include "protocol/status_message.hpp"
 
 namespace furlong {
 
@@ -17,25 +17,25 @@ class GatewayState {
   // False while no host of a remote site takes the stream.
   std::atomic<bool> is_stream_needed{false};
 
-  // Hosts behind this gateway follow `epoch`. Its Receiver does so too, and thereby tells the publishers, which move
-  // above an epoch whose publisher died.
-  void report_epoch(const Epoch& epoch) noexcept {
+  // What the hosts behind this gateway know. Its Receiver passes that on to the publishers, which move above an epoch
+  // whose publisher died, and above a generation that those hosts would not leave.
+  void report_highest(const HighestKnown& highest) noexcept {
     const std::scoped_lock lock(mutex_);
-    epoch_ = epoch;
-    has_epoch_.store(true, std::memory_order_relaxed);
+    highest_ = highest;
+    has_report_.store(true, std::memory_order_relaxed);
   }
-  [[nodiscard]] std::optional<Epoch> take_epoch() noexcept {
-    if (!has_epoch_.load(std::memory_order_relaxed)) [[likely]]
+  [[nodiscard]] std::optional<HighestKnown> take_report() noexcept {
+    if (!has_report_.load(std::memory_order_relaxed)) [[likely]]
       return std::nullopt;
     const std::scoped_lock lock(mutex_);
-    has_epoch_.store(false, std::memory_order_relaxed);
-    return epoch_;
+    has_report_.store(false, std::memory_order_relaxed);
+    return highest_;
   }
 
  private:
   std::mutex mutex_;
-  Epoch epoch_;
-  std::atomic<bool> has_epoch_{false};
+  HighestKnown highest_;
+  std::atomic<bool> has_report_{false};
 };
 
 }  // namespace furlong
