@@ -145,11 +145,12 @@ void read_top_level(ConfigTable& table, ClusterConfig& cluster) {
 // Reads [recovery], [failover] and [feed], and returns the authentication of the last.
 AuthenticationConfig read_stream_tables(ConfigTable& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
-  if (cluster.get_max_datagram_size() < kFixedSize<ChunkHeader> + kMaxEncodedStateSize +
-                                            cluster.user_kind_count * sizeof(UserValue) +
-                                            detail::get_book_row_size(cluster.book_depth)) {
+  const std::size_t min_mtu = cluster.mtu - cluster.get_max_datagram_size() + kFixedSize<ChunkHeader> +
+                              kMaxEncodedStateSize + cluster.user_kind_count * sizeof(UserValue) +
+                              detail::get_book_row_size(cluster.book_depth);
+  if (cluster.mtu < min_mtu) {
     table.reject_value(cluster.book_depth != 0 ? "book_depth" : "user_kind_count",
-                       "one instrument's state must fit a datagram; raise network.mtu");
+                       "one instrument's state must fit a datagram; raise network.mtu to " + std::to_string(min_mtu));
   }
   read_recovery(table.get_table("recovery"), cluster);
   read_failover(table.get_table("failover"), cluster);

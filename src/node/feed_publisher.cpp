@@ -60,8 +60,15 @@ void FeedPublisher::poll_feed() {
   }
   if (const std::optional<SourceClockSample> sample = source_->take_clock_sample()) [[unlikely]]
     node_->add_clock_sample(*sample);
+  if (pacer_.has_backlog() && pacer_.should_wait(node_->measure_sender_lead(), now_ns)) [[unlikely]] {
+    node_->poll_if_due(now_ns);
+    return idler_.wait();
+  }
   const FeedBatch* const polled = source_->poll(now_ns);
-  if (polled != nullptr && node_->admit_batch(*polled, now_ns)) source_->confirm_message();
+  if (polled != nullptr) {
+    if (node_->admit_batch(*polled, now_ns)) source_->confirm_message();
+    if (is_feed_shared_) pacer_.record_message(polled->feed_time_ns, node_->is_stream_stale(now_ns), now_ns);
+  }
   const bool has_input = polled != nullptr || source_->has_backlog();
   busy_timer_.record_pass(node_->get_host().get_context().counters, now_ns, has_input);
   if (has_input) {

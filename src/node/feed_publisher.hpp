@@ -7,6 +7,7 @@
 #include "metrics/busy_timer.hpp"
 #include "node/idle.hpp"
 #include "node/publisher_node.hpp"
+#include "protocol/delivery/backlog_pacer.hpp"
 
 namespace furlong {
 
@@ -38,6 +39,7 @@ class FeedPublisher {
   std::unique_ptr<PublisherNode> node_;
   std::unique_ptr<FeedSource> source_;  // It may refer to the node's counters.
   Idler idler_;
+  BacklogPacer pacer_{host_.ring_slots};
   BusyTimer busy_timer_{DaemonThread::kPublisher};
   bool is_source_started_ = false;
   bool is_interruption_logged_ = false;

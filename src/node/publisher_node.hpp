@@ -63,6 +63,14 @@ class PublisherNode {
   [[nodiscard]] bool is_ready() const noexcept { return get_readiness() == StandbyReadiness::kReady; }
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return follower_.get_reset_count(); }
   [[nodiscard]] StreamPosition read_position() noexcept;
+  // These two are false and 0 for a standby. The lead is the number of records that the sender thread has yet to read.
+  [[nodiscard]] bool is_stream_stale(std::int64_t now_ns) noexcept {
+    return is_active() && now_ns - host_.get_writer().get_state().origin_time_ns > host_.get_context().config.max_age_ns;
+  }
+  [[nodiscard]] std::uint64_t measure_sender_lead() noexcept {
+    const std::uint64_t position = is_active() ? host_.get_writer().get_state().ring_position : 0;
+    return position - std::min(position, sender_thread_.load_ring_position());
+  }
   [[nodiscard]] bool needs_snapshot() noexcept;
   // Null unless the host races.
   [[nodiscard]] RacingInputs* get_racing_inputs() const noexcept { return racing_inputs_.get(); }

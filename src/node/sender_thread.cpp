@@ -83,6 +83,7 @@ void SenderThread::run_sender(const std::stop_token& stop_token) noexcept {
     }
     if (racing_inputs_ != nullptr && live_.sender.is_active()) racing_inputs_->poll_feed(get_time_ns());
     const bool has_sent = loop_.poll();
+    live_.ring_position.store(live_.sender.get_ring_position(), std::memory_order_relaxed);
     if (follower_.is_running()) {
       // The Sender only has to stay near the head of the ring.
       const std::int64_t end_ns = get_time_ns() + std::chrono::nanoseconds(kStandbySleep).count();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <thread>
 
@@ -21,6 +22,8 @@ class SenderThread {
 
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
+  // Sender::get_ring_position after its last pass. Any thread may call it.
+  [[nodiscard]] std::uint64_t load_ring_position() const noexcept { return live_.ring_position.load(std::memory_order_relaxed); }
 
  private:
   // One live path's state, which one thread uses. It shares no cache line with another thread's.
@@ -31,6 +34,7 @@ class SenderThread {
     ClusterConfig config;
     HostContext context;
     Sender sender;
+    std::atomic<std::uint64_t> ring_position = UINT64_MAX;
   };
 
   void run_sender(const std::stop_token& stop_token) noexcept;

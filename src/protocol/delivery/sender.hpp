@@ -51,6 +51,8 @@ class Sender {
 
   // While false, the thread may sleep between polls.
   [[nodiscard]] bool is_active() const noexcept { return state_.has_value(); }
+  // Of the next record that it reads, or UINT64_MAX if it is not active.
+  [[nodiscard]] std::uint64_t get_ring_position() const noexcept { return state_ ? state_->ring_position : UINT64_MAX; }
   // Whether it has read updates that wait for a newer one.
   [[nodiscard]] bool is_holding_batch() const noexcept { return hold_end_ns_ != kNoTimeNs; }
   // True if everything committed was handed to the transport.
