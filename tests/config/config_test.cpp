@@ -37,6 +37,20 @@ TEST(Config, MinimalFileStaysOnLoopback) {
   EXPECT_EQ(config.metrics.base_port, config.cluster.base_port);
 }
 
+// docs/configuration.md has these sizes.
+TEST(Config, AcceptsTheDocumentedMtuForUserKinds) {
+  const auto parse_sizes = [](int kind_count, int mtu) {
+    return parse_settings(fmt::format("user_kind_count = {}\nnetwork.mtu = {}", kind_count, mtu));
+  };
+  EXPECT_NO_THROW(parse_sizes(6, 576));
+  for (int kind_count = 7; kind_count <= 16; ++kind_count) {
+    const int mtu = 355 + 32 * kind_count;
+    EXPECT_NO_THROW(parse_sizes(kind_count, mtu));
+    EXPECT_THAT([&] { parse_sizes(kind_count, mtu - 1); },
+                ThrowsMessage<ConfigError>(HasSubstr(fmt::format("raise network.mtu to {}", mtu))));
+  }
+}
+
 TEST(Config, ReadsClusterKeys) {
   const Config config = parse_settings(R"(max_instruments = 16777214
 max_age = "1.5ms"

@@ -1,0 +1,18 @@
+# A publisher lapped its own sender with a repaired backlog
+
+**Found by** the scenario `feed-loss`, and shown by an independent model-run test: `limits/released_feed_backlog_laps_sender_thread.py`.
+
+**Symptom.** After a feed outage of 1.5 s at 1M updates/s that was fully repaired, every other host took a snapshot, and its readers had a gap.
+
+**Cause.** The publisher admitted the repairs and the held updates at its full speed. Its sender thread is a reader of the ring like any other, and was overwritten.
+
+**Fix.** While its stream is stale, `furlong publisher` reads its live feed only while the sender is within a quarter of the ring. Its own readers have no fresh price then anyway.
+It waits at most 100 ms for a sender that has stopped, and lets a backlog become at most 100 ms later than it was, so a slow link cannot keep its host stale or cause a feed gap.
+
+**Rejected.** Half of the ring: from there on the sender ignores the rotation's window. Deciding by the arrival time: the socket of a burst is never empty, although its prices are fresh.
+
+**Cost.** The publisher's own host catches up at the sender's rate, like the others. One store in each pass of the sender, and one comparison for each message.
+
+**What stays.** A linked handler's calls never wait, so a handler that passes a backlog of more than a ring at once can still lap the sender.
+
+**Test.** `BacklogPacer.*`.
