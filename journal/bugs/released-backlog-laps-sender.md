@@ -7,12 +7,12 @@
 **Cause.** The publisher admitted the repairs and the held updates at its full speed. Its sender thread is a reader of the ring like any other, and was overwritten.
 
 **Fix.** While its stream is stale, `furlong publisher` reads its live feed only while the sender is within a quarter of the ring. Its own readers have no fresh price then anyway.
-It waits at most 100 ms for a sender that has stopped, and lets a backlog become at most 100 ms later than it was, so a slow link cannot keep its host stale or cause a feed gap.
+It waits at most 100 ms for a sender that has stopped, and only while the backlog shrinks by half of the elapsed time, so a slow link cannot keep its host stale or cause a feed gap.
 
-**Rejected.** Half of the ring: from there on the sender ignores the rotation's window. Deciding by the arrival time: the socket of a burst is never empty, although its prices are fresh.
+**Rejected.** Waiting as long as the backlog does not grow: a sender at 1.01 times the feed's rate would keep every host stale for minutes. Half of the ring: from there on the sender ignores the rotation's window. Deciding by the arrival time: the socket of a burst is never empty, although its prices are fresh.
 
 **Cost.** The publisher's own host catches up at the sender's rate, like the others. One store in each pass of the sender, and one comparison for each message.
 
-**What stays.** A linked handler's calls never wait, so a handler that passes a backlog of more than a ring at once can still lap the sender.
+**What stays.** A linked handler's calls never wait, so a handler that passes a backlog of more than a ring at once can still lap the sender. So can any backlog if the sender has under 1.5 times the feed's rate.
 
 **Test.** `BacklogPacer.*`.

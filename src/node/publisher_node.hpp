@@ -65,7 +65,8 @@ class PublisherNode {
   [[nodiscard]] StreamPosition read_position() noexcept;
   // These two are false and 0 for a standby. The lead is the number of records that the sender thread has yet to read.
   [[nodiscard]] bool is_stream_stale(std::int64_t now_ns) noexcept {
-    return is_active() && now_ns - host_.get_writer().get_state().origin_time_ns > host_.get_context().config.max_age_ns;
+    return is_active() &&
+           now_ns - host_.get_writer().get_state().origin_time_ns > host_.get_context().config.max_age_ns;
   }
   [[nodiscard]] std::uint64_t measure_sender_lead() noexcept {
     const std::uint64_t position = is_active() ? host_.get_writer().get_state().ring_position : 0;

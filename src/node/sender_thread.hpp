@@ -23,7 +23,9 @@ class SenderThread {
   [[nodiscard]] const UdpSocket& get_socket() const noexcept { return transport_->get_control_socket(); }
   void follow_interfaces() noexcept { transport_->follow_interfaces(); }
   // Sender::get_ring_position after its last pass. Any thread may call it.
-  [[nodiscard]] std::uint64_t load_ring_position() const noexcept { return live_.ring_position.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::uint64_t load_ring_position() const noexcept {
+    return live_.ring_position.load(std::memory_order_relaxed);
+  }
 
  private:
   // One live path's state, which one thread uses. It shares no cache line with another thread's.

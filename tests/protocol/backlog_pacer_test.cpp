@@ -44,8 +44,9 @@ TEST(BacklogPacer, WaitsOnlyBrieflyForASenderThatHasStopped) {
   EXPECT_LT(release_backlog(1500 * kMillisecondNs, 0).duration_ns, 2 * BacklogPacer::kMaxDelayNs);
 }
 
-TEST(BacklogPacer, EndsABacklogAlthoughTheSenderIsSlowerThanTheFeed) {
-  EXPECT_LT(release_backlog(1500 * kMillisecondNs, 40).duration_ns, kSecondNs);
+TEST(BacklogPacer, EndsABacklogAlthoughTheSenderIsHardlyFasterThanTheFeed) {
+  for (const std::uint64_t sent_per_step : {40, 50, 55})
+    EXPECT_LT(release_backlog(1500 * kMillisecondNs, sent_per_step).duration_ns, kSecondNs) << sent_per_step;
 }
 
 TEST(BacklogPacer, DelaysNothingWhileTheStreamIsFresh) {

@@ -42,7 +42,7 @@ struct Impairment {
   std::int64_t delay_ns = 0;
   std::int64_t jitter_ns = 0;           // Reorders.
   std::uint32_t live_path_mask = kAll;  // Everything but the mirror group takes path 0.
-  std::size_t min_size = 0;  // It spares a send of smaller datagrams.
+  std::size_t min_size = 0;             // It spares a send of smaller datagrams.
 };
 
 class Network {

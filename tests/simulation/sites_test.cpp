@@ -41,7 +41,8 @@ ClusterConfig make_config(const SiteOptions& options) {
 class TwoSites {
  public:
   explicit TwoSites(const SiteOptions& options) : TwoSites(make_config(options), options.seed) {}
-  TwoSites(ClusterConfig config, std::uint64_t seed, bool allows_feed_gaps = false) : world(Random(seed), std::move(config), allows_feed_gaps) {
+  TwoSites(ClusterConfig config, std::uint64_t seed, bool allows_feed_gaps = false)
+      : world(Random(seed), std::move(config), allows_feed_gaps) {
     impair_link({.end_ns = kMaxTimeNs, .delay_ns = kLinkDelayNs});
     world.network.on_delivery = [this](const Packet& packet) {
       const std::uint32_t source_index = packet.source.address - world.config.hosts[0].address;

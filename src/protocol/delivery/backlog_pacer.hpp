@@ -11,7 +11,7 @@ namespace furlong {
 // snapshot (journal/bugs/released-backlog-laps-sender.md).
 //
 // Invariant: it delays nothing while the stream is fresh. It waits at most kMaxDelayNs for a Sender that has stopped,
-// and lets a backlog become at most that much later than it was at its start.
+// and only while the backlog shrinks by half of the elapsed time, less kMaxDelayNs. Otherwise snapshots are faster.
 class BacklogPacer {
  public:
   static constexpr std::int64_t kMaxDelayNs = 100 * kMillisecondNs;
@@ -25,6 +25,7 @@ class BacklogPacer {
     if (!has_backlog_) return;
     // An outage of the feed starts another backlog.
     if (!had_backlog || now_ns - poll_ns_ > kMaxDelayNs) {
+      start_ns_ = now_ns;
       start_delay_ns_ = now_ns - feed_time_ns;
       wait_end_ns_ = kNoTimeNs;
     }
@@ -39,7 +40,8 @@ class BacklogPacer {
       return false;
     }
     if (wait_end_ns_ == kNoTimeNs) wait_end_ns_ = now_ns + kMaxDelayNs;
-    if (now_ns >= wait_end_ns_ || now_ns - feed_time_ns_ >= start_delay_ns_ + kMaxDelayNs) return false;
+    const std::int64_t max_delay_ns = start_delay_ns_ + kMaxDelayNs - (now_ns - start_ns_) / 2;
+    if (now_ns >= wait_end_ns_ || now_ns - feed_time_ns_ >= max_delay_ns) return false;
     poll_ns_ = now_ns;
     return true;
   }
@@ -49,9 +51,10 @@ class BacklogPacer {
 
   std::uint64_t max_lead_;
   bool has_backlog_ = false;
-  std::int64_t feed_time_ns_ = 0;    // Of the last message.
-  std::int64_t start_delay_ns_ = 0;  // Of the backlog's first message, with the offset of the feed's clock.
-  std::int64_t poll_ns_ = 0;         // Of the last message or wait.
+  std::int64_t start_ns_ = 0;
+  std::int64_t feed_time_ns_ = 0;         // Of the last message.
+  std::int64_t start_delay_ns_ = 0;       // Of the backlog's first message, with the offset of the feed's clock.
+  std::int64_t poll_ns_ = 0;              // Of the last message or wait.
   std::int64_t wait_end_ns_ = kNoTimeNs;  // Set while the lead is above max_lead_.
 };
 

@@ -43,7 +43,8 @@ class PeerRequester final : public Requester {
   void poll(Transfer& transfer, std::int64_t now_ns) noexcept override;
 
   [[nodiscard]] bool is_unavailable(std::uint64_t sequence, std::int64_t now_ns) const noexcept override {
-    return now_ns >= next_source_ns_ && sources_.is_unavailable(get_need(sequence), sequence == first_item_ ? now_ns - first_item_ns_ : 0, now_ns);
+    return now_ns >= next_source_ns_ &&
+           sources_.is_unavailable(get_need(sequence), sequence == first_item_ ? now_ns - first_item_ns_ : 0, now_ns);
   }
   [[nodiscard]] bool is_paced() const noexcept override { return window_.is_limited(); }
 
@@ -113,7 +114,7 @@ class PeerRequester final : public Requester {
   bool is_searching_ = false;                     // This transfer has been without progress for too long.
   std::int64_t next_request_ns_ = kNoTimeNs;
   std::int64_t next_source_ns_ = kNoTimeNs;  // Until then, a refusal may bring the link another source.
-  bool has_live_loss_ = false;  // Since the last poll.
+  bool has_live_loss_ = false;               // Since the last poll.
 };
 
 }  // namespace furlong

@@ -143,7 +143,8 @@ bool RecoveryServer::try_serve_request(std::uint32_t host_index, const RequestMe
 bool RecoveryServer::check_catch_up(const StreamState& head, std::int64_t now_ns) noexcept {
   const ClusterConfig& config = context_.config;
   if (!config.is_relayed || config.is_link() || !config.is_partition()) return false;
-  if (now_ns - (head.origin_time_ns + head.clock_bound.offset_ns) <= std::max(config.max_age_ns, kMaxCatchUpNs)) return false;
+  if (now_ns - (head.origin_time_ns + head.clock_bound.offset_ns) <= std::max(config.max_age_ns, kMaxCatchUpNs))
+    return false;
   if (now_ns - std::exchange(old_table_request_ns_, now_ns) > kMaxCatchUpNs) catch_up_end_ns_ = now_ns + kMaxCatchUpNs;
   return now_ns < catch_up_end_ns_;
 }

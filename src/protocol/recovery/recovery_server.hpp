@@ -57,7 +57,7 @@ class RecoveryServer {
   RecoveryOutput output_;
   RepairService repairs_;
   SnapshotService snapshots_;
-  std::vector<WaitingRequest> waiting_requests_;  // It never exceeds its initial capacity.
+  std::vector<WaitingRequest> waiting_requests_;   // It never exceeds its initial capacity.
   std::int64_t old_table_request_ns_ = kNoTimeNs;  // The last one.
   std::int64_t catch_up_end_ns_ = kNoTimeNs;
   bool should_spin_ = false;

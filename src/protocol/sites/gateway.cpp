@@ -49,7 +49,8 @@ class Gateway::SiteSource {
     decoder_.visit_messages(batch, source, [&](const Message& message) {
       if (message.type != MessageType::kStatus) return;
       const auto status = message.read<StatusMessage>();
-      highest_ = {std::max(highest_.epoch, status.highest_epoch), std::max(highest_.generation, status.highest_generation)};
+      highest_ = {std::max(highest_.epoch, status.highest_epoch),
+                  std::max(highest_.generation, status.highest_generation)};
     });
   }
 

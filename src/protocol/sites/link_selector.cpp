@@ -57,7 +57,8 @@ void LinkSelector::observe_batches(std::span<const ReceivedBatch> batches, std::
     const auto source = std::ranges::find(sources_, received.source.address, &Source::address);
     if (source == sources_.end()) continue;
     const MessageType type = get_message_type(received.batch.bytes);
-    if (type == MessageType::kRepair || type == MessageType::kSnapshotChunk) recovery_size_ += received.batch.bytes.size();
+    if (type == MessageType::kRepair || type == MessageType::kSnapshotChunk)
+      recovery_size_ += received.batch.bytes.size();
     decoder_.visit_messages(
         received.batch, received.source,
         [&](const Message& message) {
@@ -95,7 +96,8 @@ void LinkSelector::on_announcement(Source& source, const StatusMessage& status) 
     source.reply_deadline_ns = clock_ns_ + kLiveDataTimeoutNs;
   }
   source.epoch = status.header.epoch;
-  if (std::exchange(source.origin_time_ns, status.origin_time_ns) != status.origin_time_ns) source.advance_ns = clock_ns_;
+  if (std::exchange(source.origin_time_ns, status.origin_time_ns) != status.origin_time_ns)
+    source.advance_ns = clock_ns_;
   const auto is_far_ahead = [&](const Source& other) {
     return !other.is_local && clock_ns_ - other.heard_ns < kSourceTimeoutNs &&
            std::pair(other.epoch, other.origin_time_ns - kSourceTimeoutNs) >

@@ -12,8 +12,8 @@ namespace furlong {
 
 // Decides where a remote gateway takes the stream from, by the announcements of the other gateways' link servers. The
 // active gateway of a site takes it from link.copy_count gateways of the publishers' site. The others take it from the
-// active one, so each can continue the stream without a gap. Each also probes the home gateways, since an announcement shows only
-// one direction of the link.
+// active one, so each can continue the stream without a gap. Each also probes the home gateways, since an announcement
+// shows only one direction of the link.
 //
 // Invariant: of two active gateways that hear each other, the one with the higher address steps down. Until then both
 // send the same updates, so a wrong decision costs only bandwidth.
@@ -81,7 +81,8 @@ class LinkSelector final : public ControlObserver {
   // While the Receiver is not synchronized: when its transfer last had a block, and the bytes since then.
   std::int64_t recovery_progress_ns_ = 0;
   std::uint64_t recovery_size_ = 0;
-  // Since the last change of the selection, the time in which this host was stale behind another source, less an eighth of the rest.
+  // Since the last change of the selection, the time in which this host was stale behind another source, less an eighth
+  // of the rest.
   std::int64_t stale_ns_ = 0;
 };
 
