@@ -1,5 +1,6 @@
 #include "feed/files/recording_parts.hpp"
 #include "feed/recorded_stream.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong {
 namespace {
@@ -142,6 +143,13 @@ TEST_F(ResumedRecording, FindsItsPositionBeforeItBuildsTheState) {
   EXPECT_FALSE(end.symbols.get_state(0).has_valid(kQuoteValid));
   std::filesystem::remove(first_part_);  // As a compression does.
   EXPECT_EQ(end.read_table().get_state(0).quote, stream_.get_reader_state().at("SYM0").quote);
+}
+
+TEST_F(ResumedRecording, HasNoGapAfterASymbolChangeInItsDowntime) {
+  stream_.publish_update(make_definition(0, 1, make_symbol("NEW")));
+  stream_.publish_update(make_trade(1, 2, {7, 7}));
+  const std::ptrdiff_t gap_count = record_next_run();
+  test_support::expect_failure("recorder-restart-across-rename", [&] { EXPECT_EQ(gap_count, 0); });
 }
 
 TEST_F(ResumedRecording, InvalidSubscriptionChangesNoFile) {
