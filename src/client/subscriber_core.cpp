@@ -193,6 +193,9 @@ inline PollStep SubscriberCore::find_next_step() noexcept {
         }
         if (record_gap_cause_ == GapCause::kSymbolChange && batch_.status == Status::kLive) [[unlikely]]
           return report_stale_before_symbol_change();
+        // The read that found the gap had fresh updates before it.
+        if (gap_cause_ && batch_.status == Status::kLive) [[unlikely]]
+          return report_stale();
         stage_ = Stage::kRecover;
         step = finish_batch();
         break;

@@ -52,7 +52,21 @@ class OrderGateway {
            test_time_ns <= subscriber.get_fresh_until_ns();
   }
 
+  // For each update and gap: the subscribed updates since the previous one must all be accounted for.
+  void account_for_sequences(Epoch epoch, std::uint64_t first_sequence, std::uint64_t last_sequence) {
+    EXPECT_GE(first_sequence, next_sequence);
+    const EpochModel& model = *host_.get_model().find_epoch(epoch);
+    for (; next_sequence < first_sequence; ++next_sequence) {
+      const Update& update = model.get_event(next_sequence).update;
+      const InstrumentState state = model.get_state(update.instrument_id, next_sequence);
+      EXPECT_FALSE(update.kind == UpdateKind::kFeedGap || subscriber.find_instrument(state.symbol.get_text()))
+          << "sequence=" << next_sequence << " is neither delivered nor in a gap";
+    }
+    next_sequence = last_sequence + 1;
+  }
+
   Subscriber subscriber;
+  std::uint64_t next_sequence = 0;  // 0 before the first snapshot, and after a gap of unknown length.
   Status status = Status::kStale;
 
  private:
@@ -122,10 +136,13 @@ struct DocumentedSpanStrategy : OrderGateway {
 
   void on_gap(const Gap& gap) {
     if (gap.is_part_of_snapshot()) return;
+    account_for_sequences(gap.epoch, gap.first_sequence, gap.last_sequence);
     cancel_all_orders();
     if (gap.cause == GapCause::kFeedGap) books = {};
   }
   void on_snapshot(const Snapshot& snapshot) {
+    if (next_sequence != 0) account_for_sequences(snapshot.epoch, snapshot.sequence + 1, snapshot.sequence);
+    next_sequence = snapshot.sequence + 1;
     for (const InstrumentHandle instrument : snapshot.changed_instruments) {
       const InstrumentState state = subscriber.get_last_state(instrument);
       books.at(instrument.index) = {state.has_valid(kQuoteValid) ? std::optional(state.quote) : std::nullopt,
@@ -152,6 +169,7 @@ struct SpanStrategy : DocumentedSpanStrategy {
   // NOLINTNEXTLINE(bugprone-derived-method-shadowing-base-method): a handler's callbacks are found by name.
   void on_updates(const UpdateSpan& span) {
     EXPECT_LE(span.updates.size(), 64U);
+    for (const DeliveredUpdate& entry : span.updates) account_for_sequences(span.epoch, entry.sequence, entry.sequence);
     if (span.is_fresh()) {
       EXPECT_TRUE(span.updates.back().is_event_end);
       for (const DeliveredUpdate& entry : span.updates) EXPECT_TRUE(can_be_fresh(entry.instrument));
@@ -272,7 +290,7 @@ class MarketHistory {
 
 TEST(DeliveryFormsProperty, EveryStrategyHasTheOrdersOfTheFreshQuotes) {
   const char* const seed_count_text = std::getenv("FURLONG_PROPERTY_SEEDS");
-  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 60;
+  const std::uint64_t seed_count = seed_count_text != nullptr ? std::stoull(seed_count_text) : 100;
   std::uint64_t order_count = 0;
   for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
     order_count += MarketHistory(seed).run_steps();

@@ -16,6 +16,21 @@ TEST_F(Recovery, LappedSubscriberGetsExactRangeAndChangedInstruments) {
   EXPECT_THAT(drain(), ElementsAre("update 105 IBM"));
 }
 
+// A program that cancels its orders in on_gap resumes at kLive.
+TEST_F(Recovery, GapDirectlyAfterFreshUpdatesIsBetweenStaleAndLive) {
+  for (std::uint64_t update_count = 1; update_count < 40; ++update_count) {
+    subscribe();
+    host.publish_quotes(0, update_count);
+    host.publish_elsewhere(make_distinct_quote(1, 1));
+    host.install_current_state();
+    const std::vector<std::string> events = drain();
+    ASSERT_GE(events.size(), 4U);
+    EXPECT_THAT(std::span(events).last(4),
+                ElementsAre("stale", HasSubstr("gap host_recovery"), HasSubstr("snapshot"), "live"))
+        << "update_count=" << update_count;
+  }
+}
+
 TEST_F(Recovery, LapOfOnlyMessagesWithoutUpdatesIsNoGap) {
   subscribe();
   const auto publish_empty_messages = [&] {
