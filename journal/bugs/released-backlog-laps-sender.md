@@ -6,10 +6,10 @@
 
 **Cause.** The publisher admitted the repairs and the held updates at its full speed. Its sender thread is a reader of the ring like any other, and was overwritten.
 
-**Fix.** While its stream is stale, `furlong publisher` reads its live feed only while the sender is within a quarter of the ring. Its own readers have no fresh price then anyway.
+**Fix.** From when its stream is stale until it has caught up with its input, `furlong publisher` reads its live feed only while the sender is within a quarter of the ring.
 It waits at most 100 ms for a sender that has stopped, and only while the backlog shrinks by half of the elapsed time, so a slow link cannot keep its host stale or cause a feed gap.
 
-**Rejected.** Waiting as long as the backlog does not grow: a sender at 1.01 times the feed's rate would keep every host stale for minutes. Half of the ring: from there on the sender ignores the rotation's window. Deciding by the arrival time: the socket of a burst is never empty, although its prices are fresh.
+**Rejected.** Ending with the first fresh price: the updates of a `max_age` of 100 ms still lapped a ring of 65,536 slots. Waiting as long as the backlog does not grow: a sender at 1.01 times the feed's rate would keep every host stale for minutes. Half of the ring: from there on the sender ignores the rotation's window. Deciding by the arrival time: the socket of a burst is never empty, although its prices are fresh.
 
 **Cost.** The publisher's own host catches up at the sender's rate, like the others. One store in each pass of the sender, and one comparison for each message.
 

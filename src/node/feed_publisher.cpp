@@ -70,6 +70,8 @@ void FeedPublisher::poll_feed() {
     if (is_feed_shared_) pacer_.record_message(polled->feed_time_ns, node_->is_stream_stale(now_ns), now_ns);
   }
   const bool has_input = polled != nullptr || source_->has_backlog();
+  if (pacer_.has_backlog() && !has_input && !node_->is_stream_stale(now_ns)) [[unlikely]]
+    pacer_.end_backlog();
   busy_timer_.record_pass(node_->get_host().get_context().counters, now_ns, has_input);
   if (has_input) {
     node_->poll_if_due(now_ns);

@@ -17,6 +17,7 @@ struct Release {
 // The feed has one update a microsecond, and the publisher can admit 20.
 Release release_backlog(std::int64_t backlog_ns, std::uint64_t sent_per_step) {
   constexpr std::int64_t kStepNs = 50 * kMicrosecondNs;
+  constexpr std::int64_t kMaxAgeNs = 300 * kMillisecondNs;  // Its updates exceed the ring.
   constexpr std::int64_t kStartNs = 1'700'000'000 * kSecondNs;
   BacklogPacer pacer(kRingSlots);
   pacer.record_message(kStartNs - 2 * kMillisecondNs, true, 0);  // The last one before the outage was late too.
@@ -26,7 +27,7 @@ Release release_backlog(std::int64_t backlog_ns, std::uint64_t sent_per_step) {
     if (!pacer.should_wait(lead, now_ns)) {
       feed_ns += 20 * kStepNs;
       lead += 20 * kStepNs / kMicrosecondNs;
-      pacer.record_message(kStartNs + feed_ns, now_ns - feed_ns > kMillisecondNs, now_ns);
+      pacer.record_message(kStartNs + feed_ns, now_ns - feed_ns > kMaxAgeNs, now_ns);
     }
     lead -= std::min(lead, sent_per_step);
     release = {std::max(release.max_lead, lead), now_ns - backlog_ns};
@@ -49,10 +50,11 @@ TEST(BacklogPacer, EndsABacklogAlthoughTheSenderIsHardlyFasterThanTheFeed) {
     EXPECT_LT(release_backlog(1500 * kMillisecondNs, sent_per_step).duration_ns, kSecondNs) << sent_per_step;
 }
 
-TEST(BacklogPacer, DelaysNothingWhileTheStreamIsFresh) {
+TEST(BacklogPacer, StartsNoBacklogWhileTheStreamIsFresh) {
   BacklogPacer pacer(kRingSlots);
   pacer.record_message(kSecondNs, true, 0);
   EXPECT_TRUE(pacer.should_wait(kRingSlots, 0));
+  pacer.end_backlog();
   pacer.record_message(kSecondNs, false, 0);
   EXPECT_FALSE(pacer.should_wait(kRingSlots, 0));
 }

@@ -10,8 +10,9 @@ namespace furlong {
 // Keeps a publisher that admits a backlog of its feed from lapping its own Sender, which would cost every other host a
 // snapshot (journal/bugs/released-backlog-laps-sender.md).
 //
-// Invariant: it delays nothing while the stream is fresh. It waits at most kMaxDelayNs for a Sender that has stopped,
-// and only while the backlog shrinks by half of the elapsed time, less kMaxDelayNs. Otherwise snapshots are faster.
+// Invariant: a backlog starts only while the stream is stale. It waits at most kMaxDelayNs for a Sender that has
+// stopped, and only while the backlog shrinks by half of the elapsed time, less kMaxDelayNs. Otherwise snapshots are
+// faster.
 class BacklogPacer {
  public:
   static constexpr std::int64_t kMaxDelayNs = 100 * kMillisecondNs;
@@ -21,7 +22,7 @@ class BacklogPacer {
   // For each admitted message. is_stale: the stream is still older than max_age.
   void record_message(std::int64_t feed_time_ns, bool is_stale, std::int64_t now_ns) noexcept {
     const bool had_backlog = has_backlog_;
-    has_backlog_ = is_stale && feed_time_ns > 0 && feed_time_ns < kMaxFeedTimeNs;
+    has_backlog_ = (is_stale || had_backlog) && feed_time_ns > 0 && feed_time_ns < kMaxFeedTimeNs;
     if (!has_backlog_) return;
     // An outage of the feed starts another backlog.
     if (!had_backlog || now_ns - poll_ns_ > kMaxDelayNs) {
@@ -32,6 +33,8 @@ class BacklogPacer {
     feed_time_ns_ = feed_time_ns;
     poll_ns_ = now_ns;
   }
+  // The feed has no more input, and the stream is fresh. Before that, the updates of max_age can still exceed the ring.
+  void end_backlog() noexcept { has_backlog_ = false; }
   [[nodiscard]] bool has_backlog() const noexcept { return has_backlog_; }
   // `lead` is the number of records that the Sender has yet to read.
   [[nodiscard]] bool should_wait(std::uint64_t lead, std::int64_t now_ns) noexcept {
