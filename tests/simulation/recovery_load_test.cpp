@@ -78,6 +78,20 @@ TEST_P(ServersWithALowerMtu, AreLeftAlthoughTheyAnswerProbes) {
   EXPECT_LT(cluster.run_for(kSecondNs).last_stale_ns, 300 * kMillisecondNs);
 }
 
+TEST_P(ServersWithALowerMtu, AreLeftInASnapshot) {
+  TimedCluster::Options options = make_options(GetParam(), kFaultyHost + 1);
+  options.instrument_count = 40'000;
+  TimedCluster cluster(options);
+  for (const std::uint32_t index : {1, 2}) cluster.uplinks[index].max_datagram_size = 1000;
+  cluster.unmeasured_hosts = {kFaultyHost};
+  for (std::uint64_t snapshot_count = 2; snapshot_count < 8; ++snapshot_count) {
+    cluster.get_host(kFaultyHost).crash_writer(0);
+    cluster.get_host(kFaultyHost).wipe_segment();
+    cluster.run_for(800 * kMillisecondNs);
+    ASSERT_EQ(cluster.get_count(kFaultyHost, Counter::kSnapshotsInstalled), snapshot_count);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Each, ServersWithALowerMtu,
                          testing::Values(TransportKind::kMulticast, TransportKind::kUnicast));
 

@@ -87,7 +87,11 @@ void TimedCluster::generate_feed() {
 
 void TimedCluster::send_packet(Packet packet) {
   Uplink& uplink = uplinks[packet.source.address - kFirstAddress];
-  if (std::min(packet.datagram_size, packet.bytes->size()) > uplink.max_datagram_size) return;
+  if (packet.datagram_size > uplink.max_datagram_size) {
+    const std::span<const std::byte> last = get_last_datagram(packet.get_batch());
+    if (last.size() > uplink.max_datagram_size) return;
+    packet.bytes = std::make_shared<std::vector<std::byte>>(last.begin(), last.end());
+  }
   if (uplink.bytes_per_second == 0) return enqueue_packet(std::move(packet));
   if (uplink.packets.empty() || uplink.packets.back().bytes != packet.bytes) {
     if (uplink.busy_until_ns - now_ns_ >= uplink.max_queue_delay_ns) return;

@@ -44,7 +44,7 @@ class TimedCluster {
     double bytes_per_second = 0;  // 0: unlimited.
     std::int64_t max_queue_delay_ns = 0;
     std::int64_t extra_delay_ns = 0;           // With a limit. It must not decrease.
-    std::size_t max_datagram_size = SIZE_MAX;  // It drops a send with a larger one.
+    std::size_t max_datagram_size = SIZE_MAX;  // It drops larger ones.
     std::int64_t busy_until_ns = 0;
     std::deque<Packet> packets;
   };

@@ -91,7 +91,6 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
   // A server that has refused the first hole stays failed, although it repairs later ones.
   if (!refusing_hosts_[host_index] || refused_sequence_ != first_hole_) servers_.on_repair(host_index);
   if (!is_new) return;
-  queued_since_ns_.reset();
   bool follows_bulk_data = false;
   for (OutstandingRequest& request : requests_) {
     // A server sends in ascending order, so later requests wait for a bulk one.
@@ -100,9 +99,12 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
     if (supplied.is_empty()) continue;
     for (OutstandingRequest& lower : std::span(requests_.data(), &request))
       lower.is_overtaken = lower.is_overtaken || lower.sent_ns <= request.sent_ns;
-    // A path can pass the answer to a probe, and drop every larger datagram.
-    if (&request == &requests_.front() && (request.probe_end == 0 || items.get_size() != 1))
-      server_timeout_.restart(now_ns);
+    // A path can pass the answer to a probe and the short end of any other, and drop every larger datagram.
+    const bool is_end = supplied.end == request.range.end && supplied.begin != request.range.begin;
+    if (!is_end && (request.probe_end == 0 || items.get_size() != 1)) {
+      queued_since_ns_.reset();
+      if (&request == &requests_.front()) server_timeout_.restart(now_ns);
+    }
     window_.on_delivery(supplied.get_size() * item_size_, is_queued(), now_ns);
     // The answer to a repeated request could belong to any attempt, so it is no sample.
     if (!std::exchange(request.is_answered, true) && request.attempt == 0 && !request.is_bulk() && !follows_bulk_data &&
