@@ -112,12 +112,13 @@ class PartitionSender {
   }
 
   void end_session() {
-    if (std::exchange(has_updates_, false) && cluster_.feed_clock != FeedClock::kArrival) {
+    if (has_updates_ && cluster_.feed_clock != FeedClock::kArrival) {
       now_ns_ = get_time_ns();
       send_batch({});  // It reveals a loss at the end.
     }
     session_start_ns_ = 0;
     next_sequence_ = 1;
+    has_updates_ = false;
     if (refresh_cycle_ns_ == 0) return;
     refresh_cycle_.emplace(refresh_cycle_ns_, cluster_.max_instruments);
     refresh_cycle_->allocate_rows(cluster_.user_kind_count, cluster_.book_depth);
@@ -152,10 +153,12 @@ class PartitionSender {
   }
 
   void send_batch(std::span<const Update> updates) noexcept {
-    const FeedBatch message{session_start_ns_, next_sequence_, clock_.get_feed_time_ns(time_ns_), 0, updates};
+    has_updates_ = has_updates_ || !updates.empty();
+    // Publishers without a state follow heartbeats past a gap, which would supersede another sender's session.
+    const FeedBatch message{session_start_ns_, has_updates_ ? next_sequence_ : 1, clock_.get_feed_time_ns(time_ns_), 0,
+                            updates};
     lines_.send(line_index_, message, clock_.get_constant_offset_ns(), now_ns_);
     next_sequence_ += updates.size();
-    has_updates_ = has_updates_ || !updates.empty();
   }
 
   // As a publisher does, so that a refresh never restates a value that an invalid update could have changed, and never

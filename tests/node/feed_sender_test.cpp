@@ -159,8 +159,10 @@ TEST_F(FeedSenderTest, FeedGapsBeforeTheFirstUpdateSendNoUpdate) {
   for (int count = 0; count < 3; ++count) {
     sender_.report_feed_gap();
     EXPECT_THAT(send({}, kMillisecondNs), testing::IsEmpty());
+    EXPECT_EQ(batches_.at(0).first_sequence, 1U);  // Heartbeats at any other can supersede a session too.
   }
-  EXPECT_EQ(sender_.get_position().next_sequence, 4U);
+  EXPECT_EQ(send(opening_, 0), opening_);
+  EXPECT_EQ(batches_.at(0).first_sequence, 4U);
 }
 
 TEST_F(FeedSenderTest, EndOfASessionAndOfTheSenderRepeatTheLastPosition) {
