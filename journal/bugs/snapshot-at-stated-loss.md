@@ -8,4 +8,6 @@
 
 **Fix.** [Each table names the last loss that it includes](../stated-losses.md), so the ordinary comparison of two tables decides.
 
-**Tests.** `LossWithSnapshot.AtTheSameSequenceLeavesTheStandbyReady`, `StatedLosses.LeaveAStandbyThatRestartsFromASnapshotReady`, `QuietLinkedHandlers.FailoverKeepsTheSnapshotAtAStatedLoss`.
+An independent model-run test of that fix found a rest: a standby took its own repeat of a known loss for a refused call, and so waited for the next message. A repeat now leaves its table alone.
+
+**Tests.** `StatedLosses.OfBothHandlersInAQuietMarketLeaveTheStandbyReady`, `LossWithSnapshot.AtTheSameSequenceLeavesTheStandbyReady`, `StatedLosses.LeaveAStandbyThatRestartsFromASnapshotReady`, `QuietLinkedHandlers.FailoverKeepsTheSnapshotAtAStatedLoss`.

@@ -17,4 +17,7 @@ c74142a4 made the call local to its handler. That left each of these as it was, 
 **Regression.** At first a reader whose host had lost the only segment with the loss refused every later state of the session: 4 of 1,500 seeds with `reported_losses`. A remote site had the same fault.
 Both now accept a table whose own gap is later.
 
+**Found by an independent model-run test of the fix.** A call before a restarted handler's first message counted only if that message was the session's first; it now counts at any sequence.
+An active publisher kept only the highest loss that it had yet to reach, and passed the earlier ones of a standby that was ahead; it now keeps up to 1,024.
+
 **Tests.** `UnannouncedLoss.*`, `StatedLossOfOne.*`, `StatedLosses.*`, and the simulation's invariant "the segment's stated loss decreased".

@@ -99,6 +99,7 @@ FeedAdmission& Host::acquire_admission() {
 }
 
 void Host::publish(const FeedBatch& batch) {
+  record_report_sequence(batch.first_sequence);
   if (publisher_->is_active() && publisher_->race_batch(batch, read_time_ns()))
     return finish_call(PublishResult::kAccepted);
   const PublishResult result = publisher_->get_admission().admit_batch(batch, read_time_ns());
@@ -111,22 +112,31 @@ void Host::race_feed(const FeedBatch& batch) {
 }
 
 void Host::publish(const FeedMessage& message) {
+  record_report_sequence(message.sequence);
   finish_call(acquire_admission().admit_message(message, read_time_ns()));
 }
 
 void Host::publish(const FeedHeartbeat& heartbeat) {
+  record_report_sequence(heartbeat.next_sequence);
   finish_call(acquire_admission().admit_heartbeat(heartbeat, read_time_ns()));
 }
 
 PublishResult Host::publish(const FeedSnapshot& snapshot) {
+  record_report_sequence(snapshot.next_sequence);
   const PublishResult result = acquire_admission().admit_snapshot(snapshot, read_time_ns());
   finish_call(PublishResult::kAccepted);
   return result;
 }
 
+// A report before the first sequenced call counts at the sequence of that call.
+void Host::record_report_sequence(std::uint64_t sequence) {
+  if (!has_pending_report_ || reported_loss_sequences == nullptr) return;
+  reported_loss_sequences->insert(sequence);
+}
+
 void Host::report_feed_loss() {
-  if (reported_loss_sequences != nullptr)
-    reported_loss_sequences->insert(acquire_admission().get_position().next_sequence);
+  has_pending_report_ = true;
+  record_report_sequence(acquire_admission().get_position().next_sequence);
   acquire_admission().report_loss(read_time_ns());
   finish_call(PublishResult::kAccepted);
 }
@@ -140,6 +150,7 @@ void Host::start_generation(void (PublisherCore::*start)(std::int64_t) noexcept)
 }
 
 void Host::finish_call(PublishResult result) {
+  has_pending_report_ = has_pending_report_ && publisher_->get_admission().get_position().session_id == 0;
   if (result == PublishResult::kInvalidSequence) throw std::runtime_error("a publishing call refused a valid sequence");
   observe_segment();
   publisher_loop_->on_feed_message(read_time_ns());

@@ -131,6 +131,7 @@ class Host final : public TimeSource {
   [[nodiscard]] FeedAdmission& acquire_admission();
   void step_publisher(std::int64_t now_ns);
   void start_generation(void (PublisherCore::*start)(std::int64_t) noexcept);
+  void record_report_sequence(std::uint64_t sequence);
   void finish_call(PublishResult result);
   void observe_epoch();
   void observe_ended_continuations(StreamState last_state);
@@ -144,6 +145,7 @@ class Host final : public TimeSource {
   std::uint64_t first_sequence_;
   std::int64_t clock_offset_ns_ = 0;
   std::int64_t true_ns_ = 0;
+  bool has_pending_report_ = false;  // Of a loss, before the publisher had a session.
   std::unique_ptr<Counters> counters_ = std::make_unique<Counters>();
   std::unique_ptr<HostViews> views_;  // Null without leases and sites.
   std::shared_ptr<SegmentMemory> segment_;

@@ -266,6 +266,49 @@ TEST_P(StatedLosses, VoidTheOtherHandlersSnapshotBeforeItIsPublished) {
   expect_lasting_gap();
 }
 
+TEST_P(StatedLosses, OfARestartedHandlerBeforeItsFirstMessageAreAFeedGap) {
+  open_session();
+  hosts_[GetParam()]->crash_writer(now_ns_);
+  send_heartbeats_for(500 * kMillisecondNs);
+  ASSERT_EQ(get_fresh_bid(), 100);
+  hosts_[GetParam()]->report_feed_loss();
+  send_heartbeats_for(2 * kMillisecondNs);
+  expect_lasting_gap();
+}
+
+TEST_P(StatedLosses, OfBothHandlersInAQuietMarketLeaveTheStandbyReady) {
+  open_session();
+  for (const std::uint32_t index : {GetParam(), get_other_index()}) {
+    hosts_[index]->report_feed_loss();
+    send_heartbeats_for(20 * kMillisecondNs);
+  }
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  send_heartbeats_for(500 * kMillisecondNs);
+  EXPECT_TRUE(get_publisher(kStandby).is_ready());
+  reader_.gap_count = 0;
+  crash_host(kPrimary);
+  send_heartbeats_for(500 * kMillisecondNs);
+  EXPECT_EQ(get_fresh_bid(), 101);
+  EXPECT_EQ(reader_.gap_count, 0U);
+}
+
+TEST_F(UnannouncedLoss, OfAStandbyThatIsAheadIsNotHiddenByItsLaterOnes) {
+  open_session();
+  const std::vector opening = make_opening(101);
+  const std::uint64_t first_sequence = next_sequence_;
+  const std::int64_t feed_time_ns = kWallOriginNs + now_ns_;
+  for (int count = 0; count < 3; ++count) {
+    send_message(opening, 1U << kStandby);
+    hosts_[kStandby]->report_feed_loss();
+  }
+  for (std::uint64_t sequence = first_sequence; sequence < next_sequence_; ++sequence) {
+    run_for(2 * kMillisecondNs);
+    publish_to_hosts(FeedMessage{kWallOriginNs, sequence, feed_time_ns, 0, opening}, 1U << kPrimary);
+    run_for(kMillisecondNs);
+    EXPECT_EQ(get_fresh_bid(), 0) << "sequence=" << sequence;
+  }
+}
+
 TEST_P(StatedLosses, LeaveAStandbyThatRestartsFromASnapshotReady) {
   open_session();
   hosts_[GetParam()]->report_feed_loss();

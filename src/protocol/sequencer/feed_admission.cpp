@@ -13,6 +13,7 @@ using Numbering = UpdateRun::Numbering;
 
 constexpr std::int64_t kJumpTimeoutNs = 500 * kMillisecondNs;  // For the messages that heartbeats are ahead of.
 constexpr std::uint64_t kMaxPlausibleJump = 1U << 16U;         // In messages.
+constexpr std::size_t kMaxStatedLossCount = 1024;  // Beyond it, a loss takes effect at the next one's sequence.
 // After a start from a snapshot, a handler's running maximum of the feed times lacks the earlier messages.
 constexpr std::int64_t kSnapshotJitterNs = 100 * kMillisecondNs;
 
@@ -82,7 +83,9 @@ FeedAdmission::FeedAdmission(const ClusterConfig& config, const PublisherClocks&
       counters_(counters),
       sink_(sink),
       source_clock_(config, clocks, counters),
-      is_feed_shared_(is_feed_shared) {}
+      is_feed_shared_(is_feed_shared) {
+  stated_losses_.reserve(kMaxStatedLossCount);
+}
 
 PublishResult FeedAdmission::admit_message(const FeedMessage& message, std::int64_t now_ns) noexcept {
   return admit_numbered(
@@ -155,7 +158,7 @@ void FeedAdmission::publish_held_jump(std::int64_t now_ns) noexcept {
   const bool is_loss_stated = reported_sequence_ == position_.next_sequence;
   static_cast<void>(publish_numbered(held_jump_.get_call(), message_count, now_ns));
   if (!held_jump_.precedes_loss()) return;
-  if (is_loss_stated) number_stated_loss();
+  if (is_loss_stated) static_cast<void>(number_stated_loss());
   report_refusal(position_.session_id, now_ns);
 }
 
@@ -294,26 +297,27 @@ PublishResult FeedAdmission::admit_snapshot(const FeedSnapshot& snapshot, std::i
 }
 
 void FeedAdmission::report_loss(std::int64_t now_ns) noexcept {
-  number_stated_loss();
   // Unsequenced heartbeats may precede a sequenced session.
   if (position_.session_id == 0 || (is_private_session(position_.session_id) && is_empty(position_)))
     has_pending_loss_ = true;
-  report_refusal(position_.session_id, now_ns);
+  if (position_.session_id == 0 || is_private_session(position_.session_id) || number_stated_loss())
+    return report_refusal(position_.session_id, now_ns);
+  has_loss_ = true;
+  held_jump_.record_loss();
 }
 
 // Reports at one sequence are one loss, unless a snapshot lies between them. The first report of a handler that is
 // behind the stream may only repeat an earlier one, as in a rewind.
-void FeedAdmission::number_stated_loss() noexcept {
-  if (position_.session_id == 0 || is_private_session(position_.session_id)) return;
+bool FeedAdmission::number_stated_loss() noexcept {
   const std::uint64_t sequence = position_.next_sequence;
   const bool is_in_stream = is_stream_in(position_.session_id);
   if (is_in_stream) adopt_coverage(stream_.coverage);
   const StatedLoss known = get_reached_loss(sequence);
   const bool is_first_report = std::exchange(reported_sequence_, sequence) != sequence;
   const bool may_repeat = is_first_report && is_in_stream && is_earlier(position_, stream_.get_feed_position());
-  if (known.sequence != sequence) return raise_stated_loss({sequence, 1});
-  if (!may_repeat && (known == snapshot_loss_ || !sink_.needs_snapshot()))
-    raise_stated_loss({sequence, known.count + 1});
+  if (known.sequence == sequence && (may_repeat || (known != snapshot_loss_ && sink_.needs_snapshot()))) return false;
+  raise_stated_loss({sequence, known.sequence == sequence ? known.count + 1 : 1});
+  return true;
 }
 
 void FeedAdmission::adopt_coverage(const FeedCoverage& coverage) noexcept {
@@ -322,9 +326,11 @@ void FeedAdmission::adopt_coverage(const FeedCoverage& coverage) noexcept {
 }
 
 void FeedAdmission::raise_stated_loss(const StatedLoss& stated_loss) noexcept {
-  reached_loss_ = get_reached_loss(position_.next_sequence);
-  if (stated_loss.sequence <= position_.next_sequence) reached_loss_ = std::max(reached_loss_, stated_loss);
-  highest_loss_ = std::max(highest_loss_, stated_loss);
+  const StatedLoss reached_loss = get_reached_loss(position_.next_sequence);
+  if (stated_loss <= reached_loss || std::ranges::binary_search(stated_losses_, stated_loss)) return;
+  std::erase_if(stated_losses_, [&](const StatedLoss& loss) { return loss < reached_loss; });
+  if (stated_losses_.size() == kMaxStatedLossCount) stated_losses_.erase(stated_losses_.end() - 2);
+  stated_losses_.insert(std::ranges::lower_bound(stated_losses_, stated_loss), stated_loss);
 }
 
 // No later message need show the loss, since the handler may use the sequence again.
@@ -443,7 +449,7 @@ inline PublishResult FeedAdmission::enter_position(const FeedBatch& call, std::u
   }
   if (first.session_id == refused_session_id_ || (has_pending_loss_ && !is_private)) [[unlikely]] {
     refused_session_id_ = 0;
-    if (std::exchange(has_pending_loss_, false) && is_empty(position_)) number_stated_loss();
+    if (std::exchange(has_pending_loss_, false)) static_cast<void>(number_stated_loss());
     report_refusal(first.session_id, now_ns);
   }
   return PublishResult::kAccepted;
@@ -458,7 +464,8 @@ void FeedAdmission::enter_session(const FeedPosition& position, std::int64_t now
   has_snapshot_start_ = has_conflict_ = has_loss_ = false;
   oldest_ = newest_ = {};
   snapshot_sequence_ = 0;
-  highest_loss_ = reached_loss_ = snapshot_loss_ = {};
+  stated_losses_.clear();
+  snapshot_loss_ = {};
   reported_sequence_ = 0;
   heartbeat_time_ns_ = excess_delay_ns_ = 0;
   times_ = {};

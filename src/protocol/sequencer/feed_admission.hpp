@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "furlong/feed_message.hpp"
 #include "metrics/counters.hpp"
@@ -68,8 +70,8 @@ class FeedAdmission {
   [[nodiscard]] std::uint64_t get_reset_count() const noexcept { return reset_count_; }  // Calls of reset().
   // The highest stated loss that a table before the message next_sequence must include.
   [[nodiscard]] StatedLoss get_reached_loss(std::uint64_t next_sequence) const noexcept {
-    if (highest_loss_.sequence <= next_sequence) return highest_loss_;
-    return reached_loss_.sequence <= next_sequence ? reached_loss_ : StatedLoss{};
+    const auto end = std::ranges::upper_bound(stated_losses_, next_sequence, {}, &StatedLoss::sequence);
+    return end != stated_losses_.begin() ? *std::prev(end) : StatedLoss{};
   }
   [[nodiscard]] const FeedTimes& get_times() const noexcept { return times_; }
   // The number of calls that have stated the time of the state.
@@ -111,7 +113,7 @@ class FeedAdmission {
   // False if it is still held, and `call` is therefore a repeat or has become a part of it.
   [[nodiscard]] bool resolve_held_jump(const FeedBatch& call, std::int64_t now_ns) noexcept;
   [[nodiscard]] bool confirm_jump(const FeedPosition& position, std::int64_t arrival_ns) noexcept;
-  void number_stated_loss() noexcept;
+  [[nodiscard]] bool number_stated_loss() noexcept;  // False if the report repeats a known loss.
   void raise_stated_loss(const StatedLoss& stated_loss) noexcept;
   void report_refusal(std::uint64_t session_id, std::int64_t now_ns) noexcept;
   void measure_times(const FeedBatch& call, std::int64_t now_ns) noexcept;
@@ -145,10 +147,9 @@ class FeedAdmission {
   FeedPosition heartbeat_position_;       // Of the last one.
   FeedPosition jump_position_;            // Of the heartbeats since jump_start_ns_.
   std::int64_t jump_start_ns_ = 0;
-  StatedLoss highest_loss_;              // Of any handler. It can be ahead of the position.
-  StatedLoss reached_loss_;              // The highest at or before the position, as of the last raise_stated_loss.
-  StatedLoss snapshot_loss_;             // The highest that a snapshot at its own sequence is known to have followed.
-  std::uint64_t reported_sequence_ = 0;  // Of this handler's last report_loss.
+  std::vector<StatedLoss> stated_losses_;  // Ascending: the last that the position has reached, and those ahead of it.
+  StatedLoss snapshot_loss_;               // The highest that a snapshot at its own sequence is known to have followed.
+  std::uint64_t reported_sequence_ = 0;    // Of this handler's last report_loss.
   FeedPosition position_before_reset_;
   std::int64_t repeat_time_ns_ = -1;  // A message before that position is a repeat unless its feed time is later.
   std::uint64_t reset_count_ = 0;
