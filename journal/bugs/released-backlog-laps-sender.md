@@ -15,4 +15,4 @@ It waits at most 100 ms for a sender that has stopped, and only while the backlo
 
 **What stays.** A linked handler's calls never wait, so a handler that passes a backlog of more than a ring at once can still lap the sender. So can any backlog if the sender has under 1.5 times the feed's rate.
 
-**Test.** `BacklogPacer.*`.
+**Test.** `BacklogPacer.*`. With rings of 65,536 slots, the script fails without the fix and passes with it. Expected to fail: `BacklogOfALinkedHandler.DoesNotLapTheSender`.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulation/timed_cluster.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -202,6 +203,19 @@ TEST(NewEpoch, LeavesAMajorityOfStoppedHostsOutOfTheRotation) {
   cluster.run_for(150 * kMillisecondNs);
   EXPECT_LE(cluster.get_count(0, Counter::kForwardingHosts), 6U);
   EXPECT_GE(cluster.get_count(0, Counter::kForwardingHosts), 3U);
+}
+
+// The cluster's feed is a linked handler, whose calls never wait.
+TEST(BacklogOfALinkedHandler, DoesNotLapTheSender) {
+  TimedCluster::Options options = make_options(TransportKind::kMulticast, 4);
+  options.ring_slots = 1U << 14U;
+  TimedCluster cluster(options);
+  cluster.updates_per_second = 2 * static_cast<std::int64_t>(options.ring_slots) * kSecondNs / options.step_ns;
+  cluster.run_for(options.step_ns);
+  cluster.updates_per_second = kUpdatesPerSecond;
+  ASSERT_LT(cluster.run_for(500 * kMillisecondNs).last_stale_ns, 400 * kMillisecondNs);
+  test_support::expect_failure("released-backlog-laps-sender",
+                               [&] { EXPECT_EQ(cluster.get_count(0, Counter::kSenderJumps), 0U); });
 }
 
 TEST(RepairGroup, CarriesNoMoreThanTheBudgetOfOneHost) {
