@@ -11,6 +11,7 @@
 **Tests.** `UpdateSpanTest.UpdatesOnlySnapshotOf*` and `DeliveryFormsProperty.*`.
 
 **Cost.** The `kSymbolChange` gap of such a subscriber reaches to the host's newest update. The whole state at the definition no longer exists anywhere.
+A review showed that this broke `replay_until_lapped`, so with that option the subscriber keeps its table, at the full cost of an update (`UpdateSpanTest.ReplayUntilLappedSkipsNothingAfterASymbolChange`).
 
 | Option that lost | Why |
 |---|---|

@@ -97,7 +97,10 @@ std::size_t PythonSubscriber::poll(const Callbacks& callbacks) {
   report_expired_batch();
   const CallbackHandler handler{callbacks};
   if (std::exchange(is_live_unreported_, false)) handler.on_status(Status::kLive);
-  return subscriber_->poll_pending(handler);
+  return subscriber_->poll_pending_while(handler, [] {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    return true;
+  });
 }
 
 bool PythonSubscriber::wait_for_any(std::span<PythonSubscriber* const> subscribers, std::int64_t timeout_ns) {
@@ -142,7 +145,12 @@ Batch<Row> PythonSubscriber::read_rows(std::vector<Row>& rows, std::int64_t time
   try {
     // The GIL is kept while there is work: reacquiring it can take another thread's whole switch interval.
     while (true) {
-      subscriber_->poll_pending_while(handler, [&] { return handler.can_continue(); });
+      // The replay of a recording can be pending for minutes without a row, so it pauses for signals and other threads.
+      const std::int64_t pause_ns = get_time_ns() + kSignalCheckIntervalNs;
+      subscriber_->poll_pending_while(handler, [&] {
+        return handler.can_continue() &&
+               (subscriber_->batch_->status == Status::kLive || !is_real_time_ || get_time_ns() < pause_ns);
+      });
       if (!rows.empty() || is_live_due() || !is_real_time_ || get_time_ns() >= deadline_ns) break;
       // A poll also follows a timeout: only a poll records the deadline of the state that the program then acts on.
       wait_until(subscribers, deadline_ns);

@@ -116,9 +116,8 @@ inline PollStep PartitionedSubscriber::translate_step(PollStep step) noexcept {
   }
   reported_partition_ = current_;
   if (!std::exchange(has_callbacks_, true)) {
-    const std::int64_t now_ns = partitions_[current_].core->get_poll_time_ns();
     for (PartitionSet rest = unpolled_; rest != 0; rest &= rest - 1)
-      partitions_[std::countr_zero(rest)].core->record_state_deadline(now_ns);
+      partitions_[std::countr_zero(rest)].core->record_state_deadline();
   }
   const std::span<const InstrumentHandle> handles = handles_.get_handles(current_);
   switch (step) {

@@ -51,7 +51,8 @@ SubscriberCore::SubscriberCore(const SubscriberOptions& options, std::unique_ptr
   if (options.updates_only && (options.conflate || table_.is_filtered()))
     throw std::invalid_argument("updates_only needs conflate=false and a subscription to every instrument");
   options_.symbols = {};
-  batch_.is_updates_only = options.updates_only;
+  // Without the table, a change of symbol skips updates that the ring still has.
+  batch_.is_updates_only = options.updates_only && !options.replay_until_lapped;
   batch_.is_real_time = segment_.is_real_time();
   batch_.clock = options.clock;
   batch_.is_conflating = options.conflate;

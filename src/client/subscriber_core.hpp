@@ -43,8 +43,9 @@ class SubscriberCore {
   void report_expiry() noexcept { expiry_.record_expiry(); }
   void repeat_change(InstrumentHandle instrument) noexcept { changes_.repeat_change(instrument); }
   // Precedes a callback for another partition, in which the program can act on this one's state.
-  void record_state_deadline(std::int64_t now_ns) noexcept {
-    if (expiry_.is_armed() && batch_.fresh_until_ns >= now_ns) expiry_.record_deadline(batch_.fresh_until_ns);
+  // A deadline that has passed counts too: that callback finds the state expired, so kStale and kLive must follow.
+  void record_state_deadline() noexcept {
+    if (expiry_.is_armed()) expiry_.record_deadline(batch_.fresh_until_ns);
   }
   // Whether the program can have seen a fresh price since its last kStale or kBlind.
   [[nodiscard]] bool has_shown_fresh_price() const noexcept { return expiry_.is_armed(); }

@@ -514,6 +514,17 @@ TEST_F(Partitions, StatusFollowsAPartitionStatusThatThrew) {
 }
 
 // After a wait, a partition has no recorded deadline until its own poll.
+TEST_F(Partitions, UnreadPartitionThatACallbackFindsExpiredIsReported) {
+  start_host();
+  subscribe({.symbols = {"BAC", "XOM"}});
+  subscriber->wait(0);
+  test_time_ns += 2 * kMaxAgeNs;
+  host.publish_quote("BAC");
+  host.publish_heartbeat(2);
+  log.after_event = [&](const std::string& line) { EXPECT_TRUE(line != "0 update 5 BAC" || !is_fresh("XOM")); };
+  EXPECT_THAT(drain(), ElementsAre("0 update 5 BAC", "2 stale", "stale", "2 live", "live"));
+}
+
 TEST_F(Partitions, PriceThatExpiresInAnotherPartitionsCallbackIsReported) {
   start_host();
   subscribe({.symbols = {"BAC", "XOM"}});

@@ -138,6 +138,12 @@ TEST_F(UpdateSpanTest, UpdatesOnlySnapshotOfANewSessionListsAnInstrumentThatLost
   EXPECT_THAT(drain(), testing::Contains("snapshot 2:1 IBM BAC XOM"));
 }
 
+TEST_F(UpdateSpanTest, ReplayUntilLappedSkipsNothingAfterASymbolChange) {
+  subscribe({.replay_until_lapped = true, .updates_only = true});
+  host.publish_batch({define_symbol(1, "META"), make_distinct_trade(0, 1)});
+  EXPECT_THAT(drain(), ElementsAre("stale", "gap symbol_change 4..4", "snapshot 1:4 BAC META", "live", "update 5 IBM"));
+}
+
 TEST_F(UpdateSpanTest, UpdatesOnlySnapshotOfASymbolChangeHasEveryState) {
   subscribe({.updates_only = true});
   host.publish_batch({make_distinct_trade(0, 1), make_status(0, 0, TradingStatus::kHalted), define_symbol(1, "META")});
