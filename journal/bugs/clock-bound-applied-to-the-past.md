@@ -28,4 +28,4 @@ The property test found two mistakes in the fix: the allowance for drift was rou
 | A probed source is timely | Its clock steps forward between two replies, and the feed becomes late by that step |
 
 P4 requires fresh prices in A, and P6 forbids them in B. The first row is decided for B up to 1.1 s, which covers a leap second within P4's second, and for A beyond. The others are decided for A, since B would never allow a fresh price.
-`DeclaredFeedClock.CommonStepBackOfAnHour*` is the expected failure. `age_from = "arrival"`, a clock that is ahead of its declaration by less than the feed's delay, and a hidden suspension give the publisher no evidence at all.
+`DeclaredFeedClock.CommonStepBackOfAnHour*` and `ProbedFeedClock.StepForwardHidesNoDelay*` are the expected failures. `age_from = "arrival"`, a clock that is ahead of its declaration by less than the feed's delay, and a hidden suspension give the publisher no evidence at all.

@@ -184,6 +184,14 @@ TEST_F(ProbedFeedClock, ClockThatStandsStillOrStepsBackHidesNoDelay) {
   run_feed(kSecondNs, 0);
 }
 
+TEST_F(ProbedFeedClock, StepForwardHidesNoDelayBeforeTheNextReply) {
+  run_feed(kSecondNs, 0);
+  source_lead_ns_ = 30 * kMillisecondNs;
+  sink_->now_ns += source_lead_ns_;
+  const std::int64_t age_ns = publish_message(source_lead_ns_);
+  test_support::expect_failure("clock-bound-applied-to-the-past", [&] { EXPECT_GE(age_ns, source_lead_ns_); });
+}
+
 TEST_F(ProbedFeedClock, RepeatedReplyAndOtherSessionsKeepTheBound) {
   run_feed(60 * kSecondNs, 0);
   answer_probe(kErrorNs, 50 * kSecondNs);
