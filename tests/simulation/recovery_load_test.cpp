@@ -65,7 +65,7 @@ TEST_P(SlowRequests, CostAtMostThreeTimesTheHoleAndOtherHostsNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Each, SlowRequests,
                          testing::Combine(testing::Values(TransportKind::kMulticast, TransportKind::kUnicast),
-                                          testing::Range<std::uint64_t>(0, 12)));
+                                          testing::Range<std::uint64_t>(0, 24)));
 
 using ServersWithALowerMtu = testing::TestWithParam<TransportKind>;
 

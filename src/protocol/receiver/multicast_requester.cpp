@@ -114,6 +114,7 @@ void MulticastRequester::on_items(std::uint32_t host_index, const Range& items, 
     }
     request.start_ns = now_ns;
     follows_bulk_data = follows_bulk_data || request.is_bulk();
+    if (supplied.end == request.probe_end && items.get_size() == 1) request.probed_host_index = host_index;
     // After the last item, the others are lost and need no timeout.
     if (supplied.end == request.probe_end || (request.is_bulk() && supplied.end == request.range.end))
       request.is_repeat_due = true;
@@ -279,6 +280,7 @@ void MulticastRequester::send_probe(Transfer& transfer, OutstandingRequest& requ
 
 void MulticastRequester::restart_request(Transfer& transfer, OutstandingRequest& request, const Range& range,
                                          std::int64_t now_ns) noexcept {
+  const std::optional<std::uint32_t> probed_host_index = request.probed_host_index;
   request = {range, transfer.get_missing_size(range), now_ns, request.attempt, live_loss_count_, request.lost_size,
              now_ns};
   RequestMessage& message = transfer.message;
@@ -291,6 +293,7 @@ void MulticastRequester::restart_request(Transfer& transfer, OutstandingRequest&
     context_.send_message(host_index, Port::kRecovery, message);
     context_.counters[transfer.is_repair() ? Counter::kRepairRequestsSent : Counter::kSnapshotRequestsSent].add();
   };
+  if (probed_host_index) return send_to(*probed_host_index);  // A hedge would be a third copy.
   send_to(server_index_);
   sent_cookie_ = message.cookie;
   // Behind a queue, the second answer would add to the cause of the loss.

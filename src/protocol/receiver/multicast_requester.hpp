@@ -60,11 +60,12 @@ class MulticastRequester final : public Requester {
     std::uint64_t live_loss_count = 0;  // The Requester's, when it was last sent.
     std::uint64_t lost_size = 0;        // Of its earlier attempts that were mostly lost, together with live data.
     std::int64_t sent_ns = 0;
-    std::uint64_t probe_end = 0;     // Follows the probed item, if it was last sent as a probe.
-    bool is_answered = false;        // In part, since it was last sent.
-    bool is_repeat_due = false;      // An answer has shown that the rest will not arrive.
-    bool is_overtaken = false;       // By the answer to a later request, so its timeout is a loss.
-    bool is_server_changed = false;  // Since it was last sent.
+    std::uint64_t probe_end = 0;                     // Follows the probed item, if it was last sent as a probe.
+    std::optional<std::uint32_t> probed_host_index;  // The server that has answered that probe.
+    bool is_answered = false;                        // In part, since it was last sent.
+    bool is_repeat_due = false;                      // An answer has shown that the rest will not arrive.
+    bool is_overtaken = false;                       // By the answer to a later request, so its timeout is a loss.
+    bool is_server_changed = false;                  // Since it was last sent.
 
     [[nodiscard]] bool is_bulk() const noexcept { return size > kMaxBytesPerSend; }
   };
