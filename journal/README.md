@@ -147,6 +147,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 
 ## Verification
 
+- [The promises that were added after 0.4.0](promises-after-0.4.0.md)
 - [The audit](audit.md)
 - [Checking every update without disturbing the measurement](scenario-oracle.md)
 - [Deterministic simulation](simulation.md)

@@ -96,3 +96,11 @@ So once one attempt failed, no later one could succeed, and the retry needs its 
 
 `test_back_to_back_pauses_of_the_racing_threads_cost_no_update` has the pauses in turn, and requires no gap and a fresh price afterwards. It cannot require that each is hidden, because one may start in an exclusive write.
 The simulation's `BackToBackPausesOfBothRacersCostNoUpdate` requires that of most.
+
+### Whole CI runs
+
+| Commit | Failure | Cause |
+|---|---|---|
+| 4c9ec384 | `SlowerPathWithSmallWindow.DoesNotKeepALossyHostBlind`, `SiteLink.RecoversFromANarrowLink`, in every build | The product's. A chunk's header had grown by 16 bytes, which slowed snapshots on narrow links. It has its former size again |
+| 4c9ec384 | `test_publisher_without_a_segment_finds_the_run_of_another_host[2-*]` | The test's. Its wipe of a host kept the new record of a clean stop, which a reboot removes |
+| 4c9ec384 | `MembershipTest.SendsDirectlyToFourDestinations*`, under ASan | ROTATION_CAUSE |

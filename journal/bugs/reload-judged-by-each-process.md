@@ -15,7 +15,8 @@ The first form judged all streams of the file, so that every process of a host h
 of the other streams refused every later reload, and a rotation blinded their readers. A process cannot know what the streams that it does not serve run with
 (`test_daemons_reload_after_a_stream_that_they_do_not_serve_has_changed_its_partitions`).
 
-**Cost.** One stream's bad change delays the good changes of the others in the same process, while another stream's publisher applies them, as during a rolling reload. A process that restarts reads the file as it is, even if a reload has refused it.
+**Cost.** One stream's bad change delays the good changes of the others in the same process, while another stream's publisher applies them, as during a rolling reload. That part is open:
+`test_publisher_of_another_stream_refuses_the_file_too` is its expected failure. A process that restarts reads the file as it is, even if a reload has refused it.
 
 **Test.** `test_change_of_a_streams_publisher_is_refused_by_every_process`, `test_bad_key_file_of_the_feed_keeps_the_clusters_key`. Both fail without the fix, as does
 `test_change_of_the_partitions_starts_and_stops_no_publisher`.

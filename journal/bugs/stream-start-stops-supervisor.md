@@ -6,6 +6,6 @@
 
 **Cause.** The failed start of any first child was fatal.
 
-**Fix.** For the publishers of several streams it is fatal only if none can start, as in a receiver. The supervisor reports readiness without the failing ones, and restarts them.
+**Fix.** For the publishers of several streams it is fatal only if none can start, as in a receiver. The supervisor reports readiness without the failing ones, and restarts them at least every second.
 
 **Test.** `test_supervisor_runs_the_other_streams_until_one_can_start`, which fails without the fix, and `test_supervisor_exits_if_no_stream_can_start`.

@@ -318,7 +318,9 @@ void Supervisor::handle_exit(Service& service, int wait_status) {
   }
   const std::int64_t now_ns = get_time_ns();
   service.short_run_count = now_ns - service.start_time_ns < kShortRunNs ? service.short_run_count + 1 : 0;
-  const std::int64_t delay_ns = get_restart_delay_ns(service.short_run_count);
+  // Like a receiver's streams, a stream's publisher is started again every second.
+  const std::int64_t delay_ns = std::min(get_restart_delay_ns(service.short_run_count),
+                                         service.definition.is_independent ? kSecondNs : kNoDeadlineNs);
   service.deadline_ns = now_ns + delay_ns;
   spdlog::warn("{}; restarting it{}", event, delay_ns == 0 ? "" : " in " + format_duration(delay_ns));
   if (delay_ns == 0) spawn_process(service);

@@ -6,6 +6,7 @@ import socket
 
 import pytest
 
+from support.expected_failure import OpenBugError, expect_failure
 from support.loopback_cluster import fetch_text, is_process_running, wait_for_output, wait_until
 from support.venue_cluster import VenueCluster
 
@@ -79,7 +80,7 @@ def test_supervisor_runs_the_other_streams_until_one_can_start(venues):
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as other_program:
         other_program.bind(("127.0.0.1", venues.get_line_port(3)))
         supervisor = venues.start_command("publisher", "--supervise", venues.config_path, "--host", "alpha")
-        wait_for_output(supervisor, "publisher iex exited with status 1; restarting it")
+        wait_for_output(supervisor, "publisher iex exited with status 1; restarting it in 1s")
         wait_for_output(supervisor, "running: stream=nyse")
     wait_for_output(supervisor, "running: stream=iex")
 
@@ -123,3 +124,14 @@ def test_daemons_reload_after_a_stream_that_they_do_not_serve_has_changed_its_pa
         daemon.send_signal(signal.SIGHUP)
         wait_until(lambda: daemon.log_path.read_text().count("] reloaded") == 2, "both streams reload")  # noqa: B023
         assert "refused" not in daemon.log_path.read_text()
+
+
+@expect_failure("reload-judged-by-each-process")
+def test_publisher_of_another_stream_refuses_the_file_too(venues):
+    publisher = start_daemon(venues, "publisher", "alpha", "--stream", "nyse")
+    venues.edit_config('publishers = ["alpha"]', 'publishers = ["gamma"]')
+    publisher.send_signal(signal.SIGHUP)
+    pattern = "] (reloaded|the reload was refused)"
+    verdict = wait_until(lambda: re.search(pattern, publisher.log_path.read_text()), "the reload is judged")
+    if verdict[1] == "reloaded":
+        raise OpenBugError("the publisher applied a file that its host's recovery server refuses")
