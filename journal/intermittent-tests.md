@@ -103,4 +103,4 @@ The simulation's `BackToBackPausesOfBothRacersCostNoUpdate` requires that of mos
 |---|---|---|
 | 4c9ec384 | `SlowerPathWithSmallWindow.DoesNotKeepALossyHostBlind`, `SiteLink.RecoversFromANarrowLink`, in every build | The product's. A chunk's header had grown by 16 bytes, which slowed snapshots on narrow links. It has its former size again |
 | 4c9ec384 | `test_publisher_without_a_segment_finds_the_run_of_another_host[2-*]` | The test's. Its wipe of a host kept the new record of a clean stop, which a reboot removes |
-| 4c9ec384 | `MembershipTest.SendsDirectlyToFourDestinations*`, under ASan | ROTATION_CAUSE |
+| 4c9ec384 | `MembershipTest.SendsDirectlyToFourDestinations*`, under ASan | The product's, though only the test shortens a host list. `Rotation::reset` kept a list of indexes into its former table |

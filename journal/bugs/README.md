@@ -356,6 +356,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [Fields that only one handler had restated were lost or stayed invalid](unmerged-restatements.md)
 - [A reset was needed, but no reader said so](unnamed-reset.md)
 - [Servers kept multicasting to hosts that the repair group did not reach](unreachable-repair-group.md)
+- [A callback found another partition expired, and no status followed](unread-partition-expiry.md)
 - [A fresh price expired without a callback](unreported-expiry.md)
 - [An incomplete snapshot had no feed gap event](unreported-incomplete-snapshot.md)
 - [A snapshot hid that a trade had invalidated a volume](unreported-lost-volume.md)
@@ -373,3 +374,6 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A host stayed blind for good after an overload](window-passed-snapshot.md)
 - [A change of symbol left a reader with older prices stale](withheld-live-after-symbol-change.md)
 - [The segment's checksums made saturated hosts blind (partly fixed)](writer-cost.md)
+- [Checks that became lighter or looser](../loosened-checks.md)
+- [Tests that failed intermittently](../intermittent-tests.md)
+- [What the fixes since 0.3.0 cost](../cost-of-fixes.md)

@@ -34,6 +34,7 @@ Rotation::Rotation(const HostContext& context) : context_(context) {
 
 void Rotation::reset(std::int64_t now_ns) noexcept {
   hosts_.clear();
+  responsive_hosts_.clear();  // It has indexes of the former hosts_.
   for (const HostConfig& host : context_.config.hosts)
     hosts_.push_back({.address = can_forward(host) ? host.address : 0, .receipt_ns = answer_clock_ns_});
   last_answer_ns_ = last_receipt_ns_ = now_ns;
