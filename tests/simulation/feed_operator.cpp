@@ -56,7 +56,12 @@ bool FeedOperator::has_forgotten_loss(const World& world) {
     last_loss_ = version;
     is_known = true;
   }
-  return !is_known && last_loss_.stated_loss != StatedLoss{} && std::ranges::any_of(world.readers, asks_for_reset);
+  const auto precedes_loss = [&](const auto& host) {
+    const StreamPosition& position = host->get_position();
+    return position.get_version().lacks_loss_of(last_loss_) && !position.coverage.has_gap_after(last_loss_.stated_loss);
+  };
+  return !is_known && std::ranges::any_of(world.hosts, precedes_loss) &&
+         std::ranges::any_of(world.readers, asks_for_reset);
 }
 
 void FeedOperator::step(World& world) {

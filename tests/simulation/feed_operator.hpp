@@ -24,7 +24,8 @@ class FeedOperator {
   [[nodiscard]] std::int64_t get_last_reset_ns() const { return last_reset_ns_; }
 
  private:
-  // True if a reader has had a stated loss that every host has lost with its segment, and asks for a reset.
+  // True if a reader has had a stated loss that every host has lost with its segment, and asks for a reset because
+  // a table precedes that loss. That is an open bug (journal/bugs/stated-loss-forgotten-by-hosts.md).
   [[nodiscard]] bool has_forgotten_loss(const World& world);
 
   StateVersion last_loss_;  // Of the segment with the highest generation, session and stated loss so far.

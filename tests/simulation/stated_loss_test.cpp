@@ -1,6 +1,7 @@
 // Losses that one handler states with publish_feed_gap.
 
 #include "simulation/scripted_cluster_fixture.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::simulation {
 namespace {
@@ -417,7 +418,10 @@ TEST_P(StatedLossOfOne, ThatOnlyAReaderKnowsAdmitsNoEarlierPrice) {
     publish_to_hosts(message);
   }
   send_updates_for(kSecondNs, kOtherQuote);
-  EXPECT_EQ(get_fresh_bid(), GetParam() ? 101 : 0);
+  ASSERT_EQ(get_fresh_bid(), GetParam() ? 101 : 0);
+  if (GetParam()) return;
+  test_support::expect_failure("stated-loss-forgotten-by-hosts",
+                               [&] { EXPECT_EQ(subscriber_->get_status(), Status::kLive); });
 }
 
 class StatedLossOfThree : public ScriptedClusterFixture {
