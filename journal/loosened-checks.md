@@ -310,3 +310,51 @@ A sweep for this review found a regression. With `--with reported_losses`, seeds
 |---|---|---|---|
 | `--with shared_ports` | 450,000,001 | 500 | None |
 | `--with udp_feed`, with repair | 450,001,001; 450,002,001 | 200; 1,000 | None |
+
+## Ninth review
+
+It covers each test, checker rule and fixture that changed from c74142a4 to a70eacb6, and the documents since release 0.4.0. The reviewer wrote none of those changes. The verdicts are model-labelled, and all by reading.
+No reproduction script was changed.
+
+### Restored after this review
+
+| Check or promise | What was wrong | State |
+|---|---|---|
+| P7's limits | They still trusted a handler "whatever loss another one reports", which withdrew a promise of 0.4.0 | Deleted |
+| The operator's `has_forgotten_loss` | It reset the feed for any reader that asked, so it would have hidden the regression that 6f09fc56 fixed | It requires a table from before the loss. `StatedLossOfOne.ThatOnly*` has that regression |
+| A stream that cannot start is retried every second | Reworded to 3.2 s for a publishers' supervisor | The product waits 1 s, and its test asserts that |
+| A restarted recorder loses nothing that the ring has | A symbol change had become a documented exception | A known issue, with an expected failure |
+| `UpdateSpans.EqualSingleUpdates*` polls after each rename with `updates_only` | Nothing checked the sequences around a rename inside a backlog | `DeliveryFormsProperty` requires each update once or in a gap |
+
+### Still looser or weaker
+
+| Check or promise | What it misses, or what is lost | Disclosed |
+|---|---|---|
+| The operator's reset after a forgotten loss | The random runs excuse this violation of P4, which c74142a4 did not have. Any one host's earlier table suffices, and the asking reader need not have had the loss | Known issue; `ThatOnlyAReaderKnows*` expects the failure |
+| The simulation's P7 (`follow_stated_loss`) | Looser than c74142a4, stricter than 0.4.0: the moment of a loss is the publisher's own, and the session is not compared. A report before the first message permits the sequence of each call until one is accepted | Here |
+| Seeds 83013166 and 109019942 left `OpenSeeds` | They moved, and their two causes have no test | Known issue |
+| `test_change_of_a_streams_publisher_is_refused_by_every_process` | Another stream's publisher applies a file that the other daemons refuse, against "a bad file changes nothing". Nothing asserts that its readers stay live | Known issue, with an expected failure |
+| `publish_feed_gap()` | 0.4.0 said that no publisher uses an earlier table again. It now holds for each host that has had the gap | Known issue, without a test |
+| Gaps with `updates_only` | 0.4.0 left them unchanged. A rename now skips to the newest update, unless `replay_until_lapped` is set | [A cost](bugs/updates-only-snapshots.md) |
+| An open event affects only its instruments | A batch reader gets no `LIVE`, and a subscriber of several partitions is stale, until it ends. `test_batches_give_the_orders_*` accepts a subset of the orders meanwhile | In the documents |
+| A sender's feed times follow no step of its wall clock | With `max_clock_error` they follow it, so a step back makes readers stale. A step of over 1.1 s on both hosts hides a delay | [A cost](bugs/sender-clock-suits-no-bound.md); known issue |
+| `Recording.ReplaysToTheReadersState*`, `ResumedRecording`, `RecordedPosition` | They keep their assertions, on a replay. The reason is true: an export has gaps that the reader had not. `RecordedEventProperty` checks exports, but no test counts the gaps of a restarted recorder's export | Here |
+| `LaterSnapshotOfTheStandbyCausesNone` | A snapshot that the standby offers after it has seen the stream's | Eighth review |
+| `test_host_takes_a_partition_*` allows `.stopped` after `furlong up` | One empty file stays, although docs/operations.md names only the event history | Here |
+
+### As strict or stricter
+
+| Change | Reason |
+|---|---|
+| `LocalLoss.*`, `LocalLossOfOnlyTheStandby*` and the test of the logged remedy are deleted | They asserted the withdrawn meaning of the call. Every case of 0.4.0 is back with its body, without the three expected failures, and the cases about snapshots moved |
+| `check_stated_losses`, `can_supply_state`, a segment's stated loss never decreases | Stricter than c74142a4 |
+| The span tests | The old one accepted a fresh span that ends inside an event. Each span's freshness now follows from that of single updates, and the size is exactly 64 |
+| `StartAfter.ContinuesAcrossAFailover*` | The immediate gap for a higher epoch caused repeated trades. The same gap is required after 500 ms, and an unknown lower epoch gets it at once |
+| `test_resume_position_is_the_last_row_*` | Only an open event can be split now. The position is still exact; the subscriber's sequence is only required to be later |
+| `MembershipTest.SendsDirectly*` | The old one required the bug. Both new thresholds are tested from both sides |
+| The session clock tests | The deleted two required the slew and the stored offset, which were the bugs. `expect_no_added_age` keeps its steps and its 51 µs |
+| 4 MiB socket buffers in two tests of test_paths.py | A buffer cannot supply what a group lacks, and the limit is the same. They no longer notice a receiver's pause, which is not their subject. The test of a slow group keeps 200 kB |
+| `host_link` of test_incidents.py; test_monitoring.py | The same fault and assertions, without the start of `nft` in the timed part, and after the first complete scan |
+| `wipe_publisher_host` removes `.stopped` | A reboot does too |
+| `TimedCluster`'s uplink charges a multicast once, and passes a short last datagram | As a real link does. Only unicast tests used it before |
+| Format 7, release 0.5, `confirm_message` in the feed fixtures, `TheNextSessionIsLater*`, `FeedGapsBeforeTheFirstUpdate*`, `Dbn.KeepsATradeWith*`, the order of the test summary | They follow the product, or assert more |
