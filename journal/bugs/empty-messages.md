@@ -12,3 +12,6 @@
 
 **Cost.** Empty messages use the ring, the retained feed and the network, so their limits count messages. Speed was not measured.
 `LongRunOfMessagesWithoutUpdatesCostsNoGap` now polls its reader after each 1,000 messages, with the same assertions.
+
+**Open.** A subscriber that over a ring of such messages laps gets a `lapped` gap although it lost no update, if it has a filter or `updates_only`. One of every instrument gets none.
+`Recovery.LapOfOnlyMessagesWithoutUpdatesIsNoGapForAFilteredSubscriber` is the expected failure.

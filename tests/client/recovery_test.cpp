@@ -1,5 +1,6 @@
 #include "client/subscriber_fixture.hpp"
 #include "support/checking_reader.hpp"
+#include "support/expected_failure.hpp"
 
 namespace furlong::test_support {
 namespace {
@@ -44,6 +45,19 @@ TEST_F(Recovery, LapOfOnlyMessagesWithoutUpdatesIsNoGap) {
   host.get_writer().append_update(define_symbol(0, "IBM"), test_time_ns);
   publish_empty_messages();
   EXPECT_THAT(drain_after(kMaxAgeNs / 4), ElementsAre("stale", "gap lapped 104..204", "snapshot 1:204 IBM", "live"));
+}
+
+TEST_F(Recovery, LapOfOnlyMessagesWithoutUpdatesIsNoGapForAFilteredSubscriber) {
+  subscribe({.symbols = {"IBM"}});
+  for (int count = 0; count < 100; ++count) {
+    host.get_writer().append_update(make_invalidation(0, 0, 0), test_time_ns);
+    host.get_writer().commit();
+  }
+  const std::vector<std::string> events = drain();
+  ASSERT_THAT(events, testing::Contains("live"));
+  test_support::expect_failure("empty-messages", [&] {
+    EXPECT_THAT(events, testing::Not(testing::Contains(testing::StartsWith("gap lapped"))));
+  });
 }
 
 TEST_F(Recovery, SubscriberStoppedPastEveryTimeoutRecoversInOnePoll) {
