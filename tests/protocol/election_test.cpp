@@ -115,6 +115,19 @@ TEST(TakeoverPlan, FollowsTheTableOfDelays) {
   }
 }
 
+TEST(TakeoverPlan, OutageKeepsTheBackoffAfterAnEpochThatWasOnlyUndone) {
+  for (const std::int64_t timeout_ns : {50 * kMs, 200 * kMs}) {
+    const ClusterConfig config{.takeover_timeout_ns = timeout_ns};
+    const StreamHealth outage = mark_advanced({.outage_ns = 6 * timeout_ns, .has_quorum = true, .has_witness = true});
+    const auto get_delay_ns = [&](std::int64_t active_ns) {
+      const Backoff backoff{.level = 4, .elapsed_ns = 6 * timeout_ns + 400 * kMs, .active_ns = active_ns};
+      return plan_takeover(config, outage, {.can_continue = true, .is_in_epoch = true}, backoff).delay_ns;
+    };
+    EXPECT_GT(get_delay_ns(7 * timeout_ns), 0) << "timeout_ns=" << timeout_ns;
+    EXPECT_EQ(get_delay_ns(20 * timeout_ns), 0) << "timeout_ns=" << timeout_ns;
+  }
+}
+
 TEST(TakeoverPlan, BackoffRisesWithEachDisplacementAndExpires) {
   EXPECT_EQ(raise_backoff_level({}, kSilence), 1U);
   EXPECT_EQ(raise_backoff_level({1, kSecondNs}, kSilence), 2U);

@@ -18,7 +18,8 @@ constexpr std::array<std::int64_t, 6> kBackoffNs{
     0, 0, 400 * kMillisecondNs, 4 * kSecondNs, 16 * kSecondNs, 64 * kSecondNs};
 constexpr std::uint32_t kShortLevel = 2;  // Within P5, and enough for hosts to enter an epoch whose feed is late.
 constexpr std::uint32_t kLongLevel = 3;
-constexpr std::int64_t kMinLastingActiveNs = kSecondNs;  // Longer than another publisher needs to undo a takeover.
+// In election timeouts. Longer than another publisher needs to undo a takeover.
+constexpr std::int64_t kLastingFactor = 20;
 constexpr std::int64_t kBackoffMemoryNs = 10 * kSecondNs;
 // A continuation costs no update, so the backoff delays it only while stalls follow each other within this time.
 constexpr std::int64_t kStallMemoryNs = 200 * kMillisecondNs;
@@ -87,8 +88,9 @@ TakeoverPlan plan_takeover(const ClusterConfig& config, const StreamHealth& stre
            std::max(stream.is_feed_late ? 0 : level, cutoff_level));
   if (stream.outage_ns != 0) {
     // No tolerance lengthens an outage, and a takeover that lasted shows no fault of this publisher's own.
-    consider(kDeficit, (kDeficitFactor + 1) * timeout_ns + candidate.rank * timeout_ns / 2 - stream.outage_ns,
-             std::max(backoff.active_ns < kMinLastingActiveNs ? level : std::min(level, kShortLevel), cutoff_level));
+    consider(
+        kDeficit, (kDeficitFactor + 1) * timeout_ns + candidate.rank * timeout_ns / 2 - stream.outage_ns,
+        std::max(backoff.active_ns < kLastingFactor * timeout_ns ? level : std::min(level, kShortLevel), cutoff_level));
   }
   if (stream.stale_ns != 0 && candidate.can_continue) {
     // Each stall is shorter than takeover_timeout, so one is never enough. They may follow the active role, as in an
