@@ -41,7 +41,7 @@ So **no segment's loss decreases in a session and generation**, which the simula
 ## What no design can do
 
 No other host can know of a call from which no datagram leaves. If that publisher's host then dies, the loss is gone, and no reader on another host has had the gap.
-For the same reason, a call within a network delay of another handler's snapshot at the same sequence has no order with it. An update of the kind `kFeedGap` has neither limit, since every handler gets it.
+For the same reason, a call within a network delay of another handler's snapshot at the same sequence has no order with it; that a starting or paused publisher widens that window is [an open bug](bugs/uninformed-second-loss.md). An update of the kind `kFeedGap` has neither limit, since every handler gets it.
 
 If every host of the publishers' site loses its segment, only readers and remote sites still know the loss, and neither can tell a publisher. They follow a table with a later gap, such as one from a snapshot.
 After a rewind they stay blind until `furlong reset-feed`.

@@ -310,6 +310,20 @@ TEST_F(UnannouncedLoss, OfAStandbyThatIsAheadIsNotHiddenByItsLaterOnes) {
   }
 }
 
+TEST_F(UnannouncedLoss, OfAStartingStandbyVoidsAnEarlierSnapshotAtItsSequence) {
+  open_session();
+  hosts_[kStandby]->crash_writer(now_ns_ + 500 * kMillisecondNs);
+  hosts_[kPrimary]->report_feed_loss();
+  ASSERT_EQ(load_snapshot(kPrimary, make_opening(101)), PublishResult::kAccepted);
+  send_heartbeats_for(499 * kMillisecondNs);
+  while (!hosts_[kStandby]->can_publish()) run_for(kStepNs);
+  ASSERT_EQ(get_fresh_bid(), 101);
+  hosts_[kStandby]->report_feed_loss();
+  send_updates_for(500 * kMillisecondNs, kOtherQuote);
+  ASSERT_EQ(subscriber_->get_status(), Status::kLive);
+  test_support::expect_failure("uninformed-second-loss", [&] { EXPECT_EQ(get_fresh_bid(), 0); });
+}
+
 TEST_P(StatedLosses, LeaveAStandbyThatRestartsFromASnapshotReady) {
   open_session();
   hosts_[GetParam()]->report_feed_loss();
