@@ -8,4 +8,6 @@
 
 **Fix.** Such a run does not resume. A replay skips the parts of selected symbols if a later one has all, and reports their time as a gap. It costs nothing.
 
-**Test.** `RecordingReplayOfSymbols.DowntimeAfterARunWithSelectedSymbolsIsAGap`.
+A later independent test found that a replay without any start took the first complete part for the recording's start, and reported no gap. It now starts before that part's snapshot.
+
+**Test.** `RecordingReplayOfSymbols.*`. The second fails without that change.

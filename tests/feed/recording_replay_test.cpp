@@ -199,6 +199,20 @@ TEST_F(RecordingReplayOfSymbols, DowntimeAfterARunWithSelectedSymbolsIsAGap) {
   EXPECT_LT(expect_each_update_once_or_in_a_gap(), 300U);
 }
 
+TEST_F(RecordingReplayOfSymbols, ReplayWithoutAStartHasAGapForARunWithSelectedSymbols) {
+  stream_.emplace(5, std::vector<std::string>{"SYM0"}, 1'000'000);
+  reference_.start(stream_->make_subscriber_options({}));
+  publish_updates(200);
+  stream_->finish_recording();
+  stream_->start_recorder({});
+  stream_->record_all();
+  publish_updates(2000);
+  start_strategy();
+  strategy_.poll_until_current();
+  EXPECT_EQ(strategy_.gaps.size(), 1U);
+  EXPECT_LT(expect_each_update_once_or_in_a_gap(), 300U);
+}
+
 TEST_P(RecordingReplayTest, RecorderThatIsKilledInTheOpeningKeyframeOfAPartLosesNothing) {
   start_stream(3, {}, 1'000'000);
   publish_updates(2000);

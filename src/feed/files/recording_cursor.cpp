@@ -83,8 +83,10 @@ RecordingCursor::RecordingCursor(std::string path, const std::string& stream, co
   });
   std::unique_ptr<BlockFileTrace> part = open_part(start->second);
   // The time of a run with selected symbols is a gap, if a later run has all.
-  while (start != parts.rbegin() && (part->get_content().flags & RecordedContent::kSelectedSymbols) != 0)
+  while (start != parts.rbegin() && (part->get_content().flags & RecordedContent::kSelectedSymbols) != 0) {
     part = open_part((--start)->second);
+    has_skipped_parts_ = true;
+  }
   const auto& [part_number, part_path] = *start;
   content_ = part->get_content();
   if (content_.stream_checksum != RecordedContent::describe_stream(stream).stream_checksum) {

@@ -24,6 +24,8 @@ class RecordingCursor {
   // The entries' times count from it. It is in ns since the Unix epoch.
   [[nodiscard]] std::int64_t get_base_time_ns() const noexcept { return base_time_ns_; }
   [[nodiscard]] bool has_only_trades() const noexcept { return (content_.flags & RecordedContent::kOnlyTrades) != 0; }
+  // Whether it starts later than it should, because the earlier parts have only selected symbols.
+  [[nodiscard]] bool has_skipped_parts() const noexcept { return has_skipped_parts_; }
 
  private:
   void adopt_part(std::uint32_t part_number, std::unique_ptr<BlockFileTrace> part);
@@ -36,6 +38,7 @@ class RecordingCursor {
   std::uint32_t part_number_ = 0;  // 0: the recording has no parts.
   std::unique_ptr<BlockFileTrace> part_;
   bool is_growing_ = true;  // No later part has been seen, so the recorder can still append to part_.
+  bool has_skipped_parts_ = false;
   std::int64_t base_time_ns_ = 0;
   TraceBlock block_{kMaxBlockEntryCount};
 };

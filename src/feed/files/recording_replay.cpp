@@ -85,7 +85,7 @@ class FileReplay final : public RecordingReplay {
 
   [[nodiscard]] bool has_reached_start(std::int64_t time_ns) const noexcept {
     return start_time_ns_ ? add_times(cursor_.get_base_time_ns(), time_ns) >= *start_time_ns_
-                          : recorded_.epoch != Epoch{};
+                          : recorded_.epoch != Epoch{} || cursor_.has_skipped_parts();
   }
 
   void start_at_recorded_position() noexcept {
