@@ -217,7 +217,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A paused recorder backdated its snapshot](recorder-backdates-entries.md)
 - [A slow disk was buffered for 5 s instead of 2M updates](recorder-queue-of-empty-blocks.md)
 - [A symbol's change makes a recorder's whole downtime a gap (open)](recorder-restart-across-rename.md)
-- [A restarted recorder of books was lapped by its own start](recorder-resumes-too-slowly.md)
+- [A restarted recorder of books was lapped by its own start (open in part)](recorder-resumes-too-slowly.md)
 - [A stopped recorder dropped its backlog](recorder-stop-drops-backlog.md)
 - [The recorder wrote its whole table for each rename](recorder-table-for-each-rename.md)
 - [Misses of the recovery and failover deadlines in audits](recovery-deadline-misses.md)
@@ -319,6 +319,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A restart on a host in an earlier epoch delivered trades twice](start-after-earlier-epoch.md)
 - [`start_after` reported gaps for updates that the ring had](start-after-false-gaps.md)
 - [A loss that a handler stated before its session's first message never reached the readers](stated-loss-at-first-sequence.md)
+- [A stated loss that no host of the publishers' site knows keeps readers blind (open)](stated-loss-forgotten-by-hosts.md)
 - [The first fix of stated losses was incomplete](stated-loss-with-restatements.md)
 - [A loss that a handler stated never reached the readers](stated-loss.md)
 - [New tools misread the counters of a 0.3.0 daemon](statistics-format.md)
@@ -351,6 +352,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [An epoch that no host followed displaced the healthy publisher](unfollowed-epoch.md)
 - [A unicast line on another network got nothing](unicast-line-on-another-network.md)
 - [With unicast, heavy loss and one slow host stopped the repairs of all](unicast-repairs-under-heavy-loss.md)
+- [A second stated loss vanishes if its publisher has not heard of the first one's snapshot (open)](uninformed-second-loss.md)
 - [A reader in a user namespace trusted any user's segment](unmapped-segment-owner.md)
 - [CSV files of releases 0.1 and 0.2 were refused as unsorted](unmarked-default-status.md)
 - [Fields that only one handler had restated were lost or stayed invalid](unmerged-restatements.md)

@@ -9,7 +9,7 @@
 | 7 to 10% of fresh `read_changes` batches had rows from before and after one event | A poll's changes end after 20 µs, and the batch's next poll read the ring first | A batch is one poll, whose changes have no time limit |
 | A fresh batch ended inside an event | `max_count`, or a status between two of its updates | `max_count` cuts only at an event's end, or in a batch that is not fresh. A batch that ends inside an event is not fresh |
 
-The first fix reported `LIVE` directly after that `STALE`, so a program with its own state quoted from half of the event (`fixes2-live_inside_open_event_of_batch.py`). `LIVE` now waits for the end.
+The first fix reported `LIVE` directly after that `STALE`, so a program with its own state quoted from half of the event (`live_inside_open_event_of_batch.py`). `LIVE` now waits for the end.
 
 A held event now hides the host's later flags from the reader, so the diagnosis of a stale period reads them from the segment's head.
 

@@ -20,7 +20,7 @@ A server never multicasts the answer to a probe, since the host may lack the rep
 
 - A backoff alone still sends the hole once for each doubling. A probe for the first item cannot be told from the start of the late answer, which would then cause a repeat for each of its parts.
 - With unicast, one state for all servers was not enough: any late block ended it, and the root sent 18 MB for a hole of 2.2 MB that three hosts needed. With a state for each server it sends 7.1 MB.
-- The first version still let a probe's answer prolong the status "queued", so a snapshot stayed with a server that dropped large datagrams, in 7 of 10 starts (`fixes3-multicast-host-never-leaves-faulty-server.py`).
+- The first version still let a probe's answer prolong the status "queued", so a snapshot stayed with a server that dropped large datagrams, in 7 of 10 starts (`multicast-host-never-leaves-faulty-server.py`).
   Each probe also shortens the last datagram until that passes, so the end of an answer is no progress either (`ServersWithALowerMtu.AreLeftInASnapshot`).
 - The repeat after a probe was hedged like any other, which made 3.5 copies in 7 of 88 further seeds. It now goes only to the server that answered.
 - Probes after every timeout cost too many round trips where data is really lost. `NarrowLinkWithBursts` needed a third snapshot, and `SiteLink.RecoversFromANarrowLink` took 510 ms. The two other proofs of a loss restored both.

@@ -10,5 +10,5 @@
 
 **Test.** `LongHistory.IsDeliveredByOneCallOfPollPending`.
 
-**Cost.** The first call with a recording takes as long as its replay. C++'s `poll` stays bounded. A review found that `read_batch` of a quiet symbol did not (`fixes2-read_batch_blocks_during_replay.py`),
+**Cost.** The first call with a recording takes as long as its replay. C++'s `poll` stays bounded. A review found that `read_batch` of a quiet symbol did not (`read_batch_blocks_during_replay.py`),
 so it now pauses every 20 ms, and Python's `poll` checks for signals. Only that script shows it, since it takes a recording of millions of updates.

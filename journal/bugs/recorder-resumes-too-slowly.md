@@ -1,4 +1,4 @@
-# A restarted recorder of books was lapped by its own start
+# A restarted recorder of books was lapped by its own start (open in part)
 
 **Found by** an independent model-run test: `operators-recorder_of_books_resumes_too_slowly.py`.
 
@@ -15,5 +15,7 @@
 | Comparing only the symbols | A refresh can define a symbol that the earlier run lacked |
 
 **Cost.** The part is decoded twice. The first pass still takes up to 128 entries for each instrument, so a much larger table needs a larger ring.
+
+**Open.** On a busy machine, an independent rerun of the script still had gaps in 3 of 4 runs at depth 20.
 
 **Test.** `ResumedRecording.FindsItsPositionBeforeItBuildsTheState`. The duration itself has no test.

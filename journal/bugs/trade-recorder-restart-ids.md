@@ -1,6 +1,6 @@
 # A recorder of trades lost later trades after a restart in a quiet moment
 
-**Found by** an independent model-run test: `fixes1-trade_recorder_restart_in_quiet_loses_trades.py`.
+**Found by** an independent model-run test: `trade_recorder_restart_in_quiet_loses_trades.py`.
 
 **Symptom.** A restart at noon lacked each instrument's trades from the recorder's restart until its next refresh, without a gap.
 

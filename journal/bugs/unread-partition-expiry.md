@@ -1,6 +1,6 @@
 # A callback found another partition expired, and no status followed
 
-**Found by** an independent model-run test: `fixes2-span_strategy_keeps_old_order_with_partitions.py`, `fixes2-live_before_other_partition_is_read.py`.
+**Found by** an independent model-run test: `span_strategy_keeps_old_order_with_partitions.py`, `live_before_other_partition_is_read.py`.
 
 **Symptom.** After a late wake-up, a strategy skipped its orders in one partition's callback, because the combined deadline had passed. It then kept an order at the old price while live.
 
