@@ -12,6 +12,7 @@ writing. [docs/](../README.md#documentation) describes the present.
 - [The figures of 0.3.0, and measuring the deployed form](figures-0.3.0.md)
 - [The figures published with 0.2.0](published-figures-0.2.0.md)
 - [The figures of 0.2.0](figures-0.2.0.md)
+- [What the fixes of 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [What the fixes since 0.3.0 cost](cost-of-fixes.md)
 - [The baseline](baseline.md)
 - [Rooflines on one host](rooflines.md)
