@@ -71,6 +71,7 @@ def test_only_the_partition_that_a_remote_reader_needs_crosses_the_link(cluster,
         max_instruments = 4096
         [network]
         base_port = {cluster.base_port}
+        link_base_port = {cluster.base_port + 15}  # The default is in the port range of another test.
         idle_sleep = "1ms"
         socket_buffer_bytes = 200_000
         [metrics]
