@@ -105,3 +105,4 @@ The simulation's `BackToBackPausesOfBothRacersCostNoUpdate` requires that of mos
 | 4c9ec384 | `test_publisher_without_a_segment_finds_the_run_of_another_host[2-*]` | The test's. Its wipe of a host kept the new record of a clean stop, which a reboot removes |
 | 4c9ec384 | `MembershipTest.SendsDirectlyToFourDestinations*`, under ASan | The product's, though only the test shortens a host list. `Rotation::reset` kept a list of indexes into its former table |
 | 68e12241, in a repetition of the timed tests | `test_doctor_reports_a_remote_gateway_that_receives_from_no_other`, whose gateway could not bind its link's port | Another test's. `test_only_the_partition_*` used the default `link_base_port`, 2,000 above its reserved range, at the same address. Its first partition has exactly that port if the two ranges are 2,000 apart. It now uses its own range |
+| 3f58e3e3 | `test_link_limit_delays_a_stream_above_it` | The product's: [a recovery of 1.13 s](bugs/late-recovery-on-narrow-link.md), which is untraced and open |

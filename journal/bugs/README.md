@@ -137,6 +137,7 @@ Each entry has one bug's cause, fix and test. [Known issues](../../docs/known-is
 - [A late first value of a CSV was accepted silently](late-first-csv-value.md)
 - [A takeover's backlog gave a busy reader a `late` gap (partly open)](late-gap-after-takeover.md)
 - [A late report of a loss also invalidates the fields stated since](late-loss-report.md)
+- [A host behind an overloaded link can need over 1 s to recover (open)](late-recovery-on-narrow-link.md)
 - [Leaked subscribers exhausted the writer's descriptors](leaked-subscribers.md)
 - [A blocked or closed log stopped senders and linked handlers](library-log.md)
 - [`min_link_delay` could apply to a probe within a site](link-delay-within-a-site.md)

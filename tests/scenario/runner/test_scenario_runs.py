@@ -9,12 +9,13 @@ from decimal import Decimal
 
 import pytest
 
+from support.expected_failure import OpenBugError, expect_failure
 TIMEOUT_SECONDS = 300
 
 
 @pytest.fixture
 def run_scenario(sandbox, source_directory, build_directory, tmp_path):
-    def run_and_read_report(*arguments, expected_status=0, script="run-scenario"):
+    def run_and_read_report(*arguments, expected_status=0, script="run-scenario", may_have_violations=False):
         report_path = tmp_path / "report.json"
         result = subprocess.run(
             [source_directory / "scripts" / script, *arguments, "--cores=2", f"--report={report_path}"],
@@ -24,7 +25,7 @@ def run_scenario(sandbox, source_directory, build_directory, tmp_path):
             timeout=TIMEOUT_SECONDS,
         )
         output = result.stdout + result.stderr
-        assert result.returncode == expected_status, output
+        assert result.returncode == expected_status or (may_have_violations and result.returncode == 1), output
         return json.loads(report_path.read_text()) if expected_status < 2 else None, output
 
     return run_and_read_report
@@ -143,12 +144,17 @@ def test_paused_thread_delays_readers_that_count_as_unfaulted(run_scenario):
     assert report["remote_arrival_worst_p999_ns"] > 250_000_000
 
 
+@expect_failure("late-recovery-on-narrow-link", is_race=True)
 def test_link_limit_delays_a_stream_above_it(run_scenario):
     """A stream of 200,000 updates/s needs over 1 MB/s, so it exceeds the link."""
-    report, _ = run_scenario("one-remote-host", "--set=workload.duration=1s", "--set=hosts.1.readers.0.count=1",
-                             "--set=hosts.1.receive_bytes_per_second=2e5", "--set=workload.instruments=100",
-                             '--set=faults=[{kind="overload", at="0s", duration="4s"}]')
+    report, output = run_scenario("one-remote-host", "--set=workload.duration=1s", "--set=hosts.1.readers.0.count=1",
+                                  "--set=hosts.1.receive_bytes_per_second=2e5", "--set=workload.instruments=100",
+                                  '--set=faults=[{kind="overload", at="0s", duration="4s"}]', may_have_violations=True)
     assert report["remote_p999_ns"] > 100_000_000
+    rules = [violation["rule"] for violation in report["violations"]]
+    if rules == ["unjustified_blind"] and 1_000_000_000 < report["recovery_max_ns"] < 2_000_000_000:
+        raise OpenBugError(f"recovery_max_ns={report['recovery_max_ns']}")
+    assert "PASSED" in output, output
 
 
 def test_only_linked_handler_survives_its_restart_between_updates(run_scenario):
